@@ -10,10 +10,6 @@ import (
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
-// ErrVersionExpired reports a read of a chain version whose pages the store has
-// garbage-collected. The chain is intact, and a read of its current version succeeds.
-var ErrVersionExpired = errors.New("chain version has expired")
-
 // chainStore reads and verifies stored chains. Its methods are safe from any goroutine,
 // except newViewSource.
 type chainStore struct {

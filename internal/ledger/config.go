@@ -1,26 +1,23 @@
 package ledger
 
 import (
-	"errors"
 	"log/slog"
 	"time"
 
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/node/eventloop"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
+// Package engine describes these errors.
 var (
-	// ErrUnknownChain reports a chain that has no block in this partition.
-	ErrUnknownChain = errors.New("unknown chain")
-	// ErrChainStopped reports a chain that is stopped until restart by a failed write (P3).
-	ErrChainStopped = errors.New("chain is stopped until restart")
-	// ErrChainRefused reports a chain whose data failed verification (P2).
-	ErrChainRefused = errors.New("chain is refused")
-	// ErrChainRestoring reports a chain that is being rebuilt from the log.
-	ErrChainRestoring = errors.New("chain is restoring")
-	// ErrInvalidBatch reports a batch that disagrees with its re-execution.
-	ErrInvalidBatch = errors.New("invalid batch")
+	ErrUnknownChain   = engine.ErrUnknownChain
+	ErrChainStopped   = engine.ErrChainStopped
+	ErrChainRefused   = engine.ErrChainRefused
+	ErrChainRestoring = engine.ErrChainRestoring
+	ErrVersionExpired = engine.ErrVersionExpired
+	ErrInvalidBatch   = engine.ErrInvalidBatch
 )
 
 const (

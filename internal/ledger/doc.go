@@ -9,5 +9,6 @@
 // Build and Execute are speculative; only Commit changes what readers see. The package
 // checks no signatures and no delivery proofs.
 //
-// It may import codec, cpucache, eventloop, merkle, protocol, chain and storage.
+// The package runs protocol versions 1 to 3, and is frozen. Callers use it through package engine.
+// It may import codec, cpucache, engine, eventloop, merkle, protocol, chain and storage.
 package ledger

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
@@ -108,11 +109,7 @@ func (l *Ledger) ListSenders() (ids []protocol.ChainID) {
 }
 
 // UnavailableChain is a chain that the node neither serves nor signs for.
-type UnavailableChain struct {
-	Chain protocol.ChainID
-	State ChainState
-	Cause error
-}
+type UnavailableChain = engine.UnavailableChain
 
 // ListUnavailable returns, in order, the chains that have individually stopped
 // running. If Err is not nil, all other chains are stopped too.
@@ -120,31 +117,14 @@ func (l *Ledger) ListUnavailable() []UnavailableChain {
 	var unavailable []UnavailableChain
 	for _, id := range slices.Sorted(maps.Keys(l.states.unsaved)) {
 		if slot := l.states.unsaved[id]; slot.state != StateRunning {
-			unavailable = append(unavailable, UnavailableChain{id, slot.state, slot.cause})
+			unavailable = append(unavailable, UnavailableChain{Chain: id, State: slot.state, Cause: slot.cause})
 		}
 	}
 	return unavailable
 }
 
 // Status holds the figures of a Ledger.
-type Status struct {
-	ChainCount uint64
-	// OutboxMessages counts the undelivered messages of the running chains.
-	OutboxMessages uint64
-	// RebuiltOutboxMessages counts the messages that Open rebuilt from checkpoints.
-	RebuiltOutboxMessages uint64
-	UncoveredChains       int
-	// OldestUncovered is the timestamp of the oldest uncovered change, or 0.
-	OldestUncovered protocol.Timestamp
-	LoadedChains    int
-	ResidentBytes   int
-	// QueuedSaves counts the checkpoints and savepoints that wait for the store.
-	QueuedSaves int
-	// SaveBacklogBytes is the size of the batches that were committed since the oldest unfinished save.
-	SaveBacklogBytes uint64
-	// SavepointHeight is the height of the latest durable savepoint.
-	SavepointHeight protocol.BatchHeight
-}
+type Status = engine.Status
 
 // Status returns the current figures, in constant time.
 func (l *Ledger) Status() Status {

@@ -1,29 +1,24 @@
 package ledger
 
 import (
-	"fmt"
 	"unsafe"
 
 	"github.com/corvane-pay/cairn/internal/cpucache"
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
 // ChainState is the state of a chain on this node.
-type ChainState uint8
+type ChainState = engine.ChainState
 
 // The states of a chain. Only a running chain is read, executed or voted for.
 const (
-	StateRunning ChainState = iota
-	StateRestoring
-	StateRefused
-	StateStopped
+	StateRunning   = engine.StateRunning
+	StateRestoring = engine.StateRestoring
+	StateRefused   = engine.StateRefused
+	StateStopped   = engine.StateStopped
 )
-
-// String returns the name of the state.
-func (s ChainState) String() string {
-	return [...]string{"running", "restoring", "refused", "stopped"}[s]
-}
 
 // chainSlot is the only path to one chain. A chain in the manifest that has no
 // slot is running, saved, covered by its checkpoint, and has an empty outbox.
@@ -68,11 +63,5 @@ func (slot *chainSlot) checkRunning() error {
 	if slot.state == StateRunning {
 		return nil
 	}
-	return UnavailableChain{slot.id, slot.state, slot.cause}.BuildError()
-}
-
-// BuildError returns the error with which the chain refuses requests.
-func (c UnavailableChain) BuildError() error {
-	sentinel := [...]error{StateRestoring: ErrChainRestoring, StateRefused: ErrChainRefused, StateStopped: ErrChainStopped}[c.State]
-	return fmt.Errorf("%w: chain %d: %w", sentinel, c.Chain, c.Cause)
+	return UnavailableChain{Chain: slot.id, State: slot.state, Cause: slot.cause}.BuildError()
 }

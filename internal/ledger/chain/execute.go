@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
@@ -20,11 +21,7 @@ type Context struct {
 }
 
 // Request is an operation together with its signed digest and the signing key.
-type Request struct {
-	Operation *protocol.Operation
-	Digest    protocol.Hash
-	Key       protocol.PublicKey
-}
+type Request = engine.Request
 
 // Effects is what a block implies for the rest of its batch.
 type Effects struct {

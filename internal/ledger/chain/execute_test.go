@@ -59,7 +59,7 @@ func TestTransferIsAllOrNone(t *testing.T) {
 	require.Empty(t, l.executeBlock(payerChain, nil, request).Block.Outgoing)
 	outcome, found, err := l.getChain(payerChain).voter.FindOutcome(request.Operation.ID)
 	require.NoError(t, err)
-	require.True(t, found && outcome.MatchesDigest(request.Digest) && !outcome.MatchesDigest(protocol.Hash{}))
+	require.True(t, found && outcome.Describe().MatchesDigest(request.Digest) && !outcome.Describe().MatchesDigest(protocol.Hash{}))
 	require.Equal(t, protocol.ResultInsufficientFunds, outcome.Result)
 
 	overflowing := l.newTransfer(payerChain, protocol.Leg{Amount: math.MaxUint64}, protocol.Leg{Amount: 2})

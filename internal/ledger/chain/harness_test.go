@@ -93,7 +93,7 @@ func (l *testLedger) newRequest(operation protocol.Operation) Request {
 		operation.ID = protocol.ComposeOperationID(l.context.Timestamp, entropy)
 	}
 	key, _ := l.getChain(operation.Chain).leader.FindSigningKey(&operation, l.context.Epoch)
-	return Request{&operation, operation.ComputeDigest(l.context.Network.ID), key}
+	return Request{Operation: &operation, Digest: operation.ComputeDigest(l.context.Network.ID), Key: key}
 }
 
 func (l *testLedger) newTransfer(payer protocol.ChainID, legs ...protocol.Leg) Request {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
@@ -36,10 +37,11 @@ func (o Outcome) getDigestSize() int {
 	return shortDigestSize
 }
 
-// MatchesDigest reports whether an operation with the same ID and the given digest is a
-// retry of the executed one, and not a conflict. With HasWeakDigest, only false is certain.
-func (o Outcome) MatchesDigest(digest protocol.Hash) bool {
-	return bytes.HasPrefix(digest[:], o.ShortDigest[:o.getDigestSize()])
+// Describe returns o in the form that all protocol versions share.
+func (o Outcome) Describe() engine.Outcome {
+	described := engine.Outcome{Result: o.Result, BlockHeight: o.BlockHeight, BatchHeight: o.BatchHeight, HasWeakDigest: o.HasWeakDigest}
+	described.DigestSize = uint8(copy(described.Digest[:], o.ShortDigest[:o.getDigestSize()]))
+	return described
 }
 
 // NewOutcome returns the outcome of an operation with the given digest that executed under a protocol version.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 )
@@ -13,7 +14,7 @@ import (
 
 var (
 	// ErrQuotaExceeded reports an operation that cannot execute, even as declined, before a later hour.
-	ErrQuotaExceeded = errors.New("quota exceeded")
+	ErrQuotaExceeded = engine.ErrQuotaExceeded
 	// ErrAwaitingRefunds reports a transfer to new recipients that must wait for earlier messages.
 	ErrAwaitingRefunds = errors.New("too many undelivered messages to pay several new recipients")
 )

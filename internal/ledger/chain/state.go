@@ -3,6 +3,7 @@ package chain
 import (
 	"fmt"
 
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
@@ -30,6 +31,14 @@ type State struct {
 	Epoch protocol.Epoch
 	// Controls is zero before protocol.Version2.
 	Controls Controls
+}
+
+// Describe returns s in the form that all protocol versions share.
+func (s *State) Describe() engine.AccountState {
+	return engine.AccountState{
+		Owner: s.Owner, Kind: s.Kind, Balance: s.Balance, Quota: s.Controls.Quota, Epoch: s.Epoch,
+		SubscriptionPolicy: s.GetSubscriptionPolicy(), Subscribers: s.Subscribers, ApprovedSubscribers: s.Controls.ApprovedSubscribers,
+	}
 }
 
 func (s *State) hasOwner() bool {

@@ -65,9 +65,9 @@ func TestOutcomeOfVersion3DoesNotMatchADigestWithTheSameFirstBytes(t *testing.T)
 	for version, request := range requests {
 		outcome, found, err := l.getChain(payerChain).voter.FindOutcome(request.Operation.ID)
 		require.NoError(t, err)
-		require.True(t, found && outcome.MatchesDigest(request.Digest), "version %d", version)
+		require.True(t, found && outcome.Describe().MatchesDigest(request.Digest), "version %d", version)
 		request.Digest[19]++
-		require.Equal(t, version == protocol.Version2, outcome.MatchesDigest(request.Digest), "version %d", version)
+		require.Equal(t, version == protocol.Version2, outcome.Describe().MatchesDigest(request.Digest), "version %d", version)
 		require.Equal(t, version == protocol.Version2, outcome.HasWeakDigest, "version %d", version)
 	}
 }

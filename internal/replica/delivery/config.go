@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/node/eventloop"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -131,18 +132,5 @@ type Config struct {
 	Options   Options
 }
 
-// Status is a snapshot of a Service.
-type Status struct {
-	// OldestUndelivered is the timestamp of the oldest message that has had no ack for a RetryInterval, or 0. While certified
-	// time is ahead, it is the local time at which the node first saw the message. OldestSender is the chain that sent it.
-	OldestUndelivered protocol.Timestamp
-	OldestSender      protocol.ChainID
-	InboxDeliveries   int
-	// BatchRetries and CheckpointRetries count the deliveries that repeated a batch's messages, and the checkpoint proofs.
-	BatchRetries      uint64
-	CheckpointRetries uint64
-	// Substitutions counts the subscriptions to another validator, and Suspicions the results of TakeSuspicion.
-	Substitutions, Suspicions uint64
-	// CertificateFetches counts the proposals for which this node asked the leader for omitted votes.
-	CertificateFetches uint64
-}
+// Status is a snapshot of a Service. It leaves StalledEvents to SampleStalledEvents.
+type Status = engine.StreamStatus

@@ -3,19 +3,12 @@ package delivery
 import (
 	"time"
 
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
 // Progress describes how well a destination keeps up with this partition's messages.
-// Delay and QueuedCount omit the messages that wait for a congested relay.
-type Progress struct {
-	// AckedCount messages were acknowledged. Delay is the wait of the slowest recent one.
-	AckedCount int
-	Delay      time.Duration
-	// QueuedCount messages are newer than the oldest that was recently acknowledged. That leaves out those
-	// that wait for a stopped chain while others are served. ExcessCount of them exceed their sender's share.
-	QueuedCount, ExcessCount int
-}
+type Progress = engine.StreamProgress
 
 // TakeProgress returns the progress of destination since the previous call.
 func (s *Service) TakeProgress(destination protocol.PartitionID) Progress {

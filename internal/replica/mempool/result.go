@@ -23,7 +23,7 @@ func (p *Pool) findResult(request *chain.Request) (sender *chain.Chain, result R
 	switch {
 	case err != nil:
 		err = fmt.Errorf("%w: chain %d: %w", ledger.ErrChainRefused, operation.Chain, err)
-	case hasOutcome && outcome.MatchesDigest(request.Digest):
+	case hasOutcome && outcome.Describe().MatchesDigest(request.Digest):
 		return nil, Result{Outcome: outcome, Repeated: true, MayConflict: outcome.HasWeakDigest}, true
 	case hasOutcome:
 		err = fmt.Errorf("%w: %s in block %d of chain %d", ErrConflict, operation.ID, outcome.BlockHeight, operation.Chain)

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/node/eventloop"
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -93,20 +94,4 @@ type Config struct {
 }
 
 // Progress describes the latest restore.
-type Progress struct {
-	Active      bool
-	PivotHeight protocol.BatchHeight
-	StartTime   time.Time
-	// TotalBytes is the size of the pivot's manifest and snapshots before compression. Until
-	// the manifest is complete it is an estimate: the size of another partition, or 0.
-	TotalBytes uint64
-	// DoneBytes is the verified part of TotalBytes, and ReusedBytes the part of that which the store already had.
-	DoneBytes, ReusedBytes uint64
-	// DownloadedBytes counts the verified data from peers since the node started, as it was transferred.
-	DownloadedBytes uint64
-	SourceCount     int
-	// UsedLatePivot reports that the records and cold channels came from an earlier pivot.
-	UsedLatePivot bool
-	// InvalidItems counts, by peer, the served items that failed verification.
-	InvalidItems map[protocol.PublicKey]uint64
-}
+type Progress = engine.RestoreProgress

@@ -4,6 +4,8 @@ import (
 	"math"
 	"sync"
 	"time"
+
+	"github.com/corvane-pay/cairn/internal/engine"
 )
 
 // While many validators restore, every certificate needs the vote of nearly every
@@ -26,13 +28,7 @@ const (
 )
 
 // BatchTiming describes a batch that a partition has applied while voting.
-type BatchTiming struct {
-	// Duration is the time from the proposal to the application. The batch is late above half of TargetDuration.
-	Duration, TargetDuration time.Duration
-	// LocalDuration is the part of Duration in which this node built, validated or executed the batch.
-	LocalDuration  time.Duration
-	HasSpareVoters bool
-}
+type BatchTiming = engine.BatchTiming
 
 // servePacer sets the serving rate of a node. Only the nodes that delay batches lower
 // theirs, so joiners move to the other sources. It is safe for concurrent use.

@@ -1,0 +1,96 @@
+// Package versions selects the implementation of package engine for a protocol version. It is the
+// only package that imports the implementations, and a new one needs only a row in its table.
+package versions
+
+import (
+	"log/slog"
+	"math/rand/v2"
+
+	"github.com/corvane-pay/cairn/internal/engine"
+	v3 "github.com/corvane-pay/cairn/internal/engine/v3"
+	"github.com/corvane-pay/cairn/internal/node/eventloop"
+	"github.com/corvane-pay/cairn/internal/node/peer"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica/statesync"
+	"github.com/corvane-pay/cairn/internal/storage"
+)
+
+// Options holds the limits of every implementation.
+type Options struct{ v3.Options }
+
+// DefaultOptions returns the production settings.
+func DefaultOptions() Options { return Options{v3.DefaultOptions()} }
+
+// Budget bounds the snapshot transfers of all partitions of a node.
+type Budget = statesync.Budget
+
+// Config connects an engine to its partition.
+type Config struct {
+	Partition protocol.PartitionID
+	Self      protocol.PublicKey
+	Archive   bool
+	Verifier  *protocol.Verifier
+	// Loop and StoreLoop run the same tasks. All work that writes to Store must be offloaded through
+	// StoreLoop, so that a restore can wait for the writes of the executor that it replaces.
+	Loop, StoreLoop eventloop.Loop
+	Store           *storage.PartitionStore
+	// ReadBatch reads a committed batch from the log. It may block, and is safe for concurrent use.
+	ReadBatch func(protocol.BatchHeight) (*engine.Batch, error)
+	// Sender, Budget and Rand are nil for an engine that only executes. It then repairs no chain from peers.
+	Sender  peer.Sender
+	Budget  *Budget
+	Rand    *rand.Rand
+	Logger  *slog.Logger
+	Options *Options
+}
+
+// implementation runs the protocol versions from firstVersion up to that of the next one.
+type implementation struct {
+	firstVersion uint32
+	newEngine    func(*Config) engine.Engine
+	decodeBatch  func(*protocol.Network, protocol.PartitionID, *protocol.Certificate, []byte) (*engine.Batch, error)
+}
+
+// implementations is in ascending order. A replica stops before an epoch above protocol.Version.
+var implementations = []implementation{
+	{protocol.Version1, newVersion3Engine, v3.DecodeBatch},
+}
+
+func newVersion3Engine(config *Config) engine.Engine {
+	return v3.New(v3.Config{
+		Partition: config.Partition, Self: config.Self, Archive: config.Archive, Verifier: config.Verifier,
+		Loop: config.Loop, StoreLoop: config.StoreLoop, Store: config.Store, ReadBatch: config.ReadBatch,
+		Sender: config.Sender, Budget: config.Budget, Rand: config.Rand, Logger: config.Logger, Options: &config.Options.Options,
+	})
+}
+
+func selectImplementation(version uint32) *implementation {
+	index := len(implementations) - 1
+	for index > 0 && implementations[index].firstVersion > version {
+		index--
+	}
+	return &implementations[index]
+}
+
+// NewEngine returns the engine for the epoch of the store's latest savepoint or, without one, for the latest known epoch.
+func NewEngine(config Config) engine.Engine {
+	return selectImplementation(findStateVersion(config.Verifier, config.Store.ListSavepoints())).newEngine(&config)
+}
+
+func findStateVersion(verifier *protocol.Verifier, savepoints []*storage.Savepoint) uint32 {
+	if len(savepoints) == 0 {
+		return verifier.LatestEpoch().ProtocolVersion
+	}
+	// The header of genesis names no version, and the verifier has no record before its trust root.
+	header := &savepoints[len(savepoints)-1].Certificate.Header
+	if record, isKnown := verifier.FindEpoch(header.Epoch); isKnown {
+		return record.ProtocolVersion
+	}
+	return header.GetVersion()
+}
+
+// DecodeBatch decodes a body of partition, in the format of the version that the header of certificate
+// names, and checks it against that header. It does not verify the votes. The result aliases encodedBody.
+func DecodeBatch(network *protocol.Network, partition protocol.PartitionID, certificate *protocol.Certificate, encodedBody []byte) (*engine.Batch, error) {
+	return selectImplementation(certificate.Header.GetVersion()).decodeBatch(network, partition, certificate, encodedBody)
+}
