@@ -838,6 +838,46 @@ components:
       title: BatchRange
       additionalProperties: false
       description: BatchRange is an inclusive range of batch heights.
+    cairn.v1.BatchTiming:
+      type: object
+      properties:
+        partition:
+          type: integer
+          title: partition
+        height:
+          type:
+            - integer
+            - string
+          title: height
+          format: int64
+        round:
+          type: integer
+          title: round
+        operationCount:
+          type: integer
+          title: operation_count
+        eventTimesUs:
+          type: array
+          items:
+            type:
+              - integer
+              - string
+            format: int64
+          title: event_times_us
+          description: |-
+            From index 1: build started, proposed, proposal received, execution started, executed, validated, prepare vote
+             signed and sent, locked, commit vote signed and sent, commit quorum reached, certified, logged, applied.
+             An event that did not occur on this node has 0.
+        lastPrepareVoter:
+          type: string
+          title: last_prepare_voter
+          description: On a node that collected the votes, the keys of the members whose votes arrived last.
+        lastCommitVoter:
+          type: string
+          title: last_commit_voter
+      title: BatchTiming
+      additionalProperties: false
+      description: BatchTiming says when the steps of an applied batch ended on one node.
     cairn.v1.Block:
       type: object
       properties:
@@ -1334,6 +1374,37 @@ components:
       title: ConsensusStatus
       additionalProperties: false
       description: ConsensusStatus describes a node's part in voting. Peers are named by key.
+    cairn.v1.CpuStatus:
+      type: object
+      properties:
+        cores:
+          type: number
+          title: cores
+          format: double
+          description: The cores that the node may use, within its container's quota.
+        processCores:
+          type: number
+          title: process_cores
+          format: double
+          description: The cores that its process has used.
+        busyShare:
+          type: number
+          title: busy_share
+          format: double
+          description: The part of the time, from 0 to 1, that was not idle.
+        stolenShare:
+          type: number
+          title: stolen_share
+          format: double
+          description: The part that the hypervisor gave to other guests.
+        throttledCores:
+          type: number
+          title: throttled_cores
+          format: double
+          description: The mean number of CPUs on which the container's quota kept the process from running.
+      title: CpuStatus
+      additionalProperties: false
+      description: CpuStatus describes the last 8 seconds of the CPUs that the node may use.
     cairn.v1.CreditQuery:
       type: object
       properties:
@@ -2045,6 +2116,15 @@ components:
       additionalProperties: false
     cairn.v1.GetStatusRequest:
       type: object
+      properties:
+        timingSinceUs:
+          type:
+            - integer
+            - string
+            - "null"
+          title: timing_since_us
+          format: int64
+          description: If present, the response has the timing records that are later than this value of TimingRecords.time_us.
       title: GetStatusRequest
       additionalProperties: false
     cairn.v1.GetStatusResponse:
@@ -2053,8 +2133,74 @@ components:
         status:
           title: status
           $ref: '#/components/schemas/cairn.v1.NodeStatus'
+        timing:
+          title: timing
+          $ref: '#/components/schemas/cairn.v1.TimingRecords'
       title: GetStatusResponse
       additionalProperties: false
+    cairn.v1.HostCounters:
+      type: object
+      properties:
+        timeUs:
+          type:
+            - integer
+            - string
+          title: time_us
+          format: int64
+        processSeconds:
+          type: number
+          title: process_seconds
+          format: double
+          description: The CPU time of the node's process.
+        taskSeconds:
+          type: number
+          title: task_seconds
+          format: double
+          description: The time of the CPUs that the process may use, by state. Tasks include the process.
+        interruptSeconds:
+          type: number
+          title: interrupt_seconds
+          format: double
+        ioWaitSeconds:
+          type: number
+          title: io_wait_seconds
+          format: double
+        stolenSeconds:
+          type: number
+          title: stolen_seconds
+          format: double
+        idleSeconds:
+          type: number
+          title: idle_seconds
+          format: double
+        throttledSeconds:
+          type: number
+          title: throttled_seconds
+          format: double
+          description: The time for which the container's quota kept the process from a CPU.
+        receivedBytes:
+          type:
+            - integer
+            - string
+          title: received_bytes
+          format: int64
+          description: The traffic of the busiest network interface, other than loopback.
+        sentBytes:
+          type:
+            - integer
+            - string
+          title: sent_bytes
+          format: int64
+        writtenBytes:
+          type:
+            - integer
+            - string
+          title: written_bytes
+          format: int64
+          description: What the process has written to disks.
+      title: HostCounters
+      additionalProperties: false
+      description: HostCounters is one sample of cumulative counters. Those that the system lacks are 0.
     cairn.v1.LedgerStatus:
       type: object
       properties:
@@ -2591,6 +2737,9 @@ components:
           type: integer
           title: max_protocol_version
           description: The highest protocol version that the node's build executes. Builds without version 3 report 0.
+        cpu:
+          title: cpu
+          $ref: '#/components/schemas/cairn.v1.CpuStatus'
       title: NodeStatus
       additionalProperties: false
       description: NodeStatus is what one node reports about itself.
@@ -2802,6 +2951,20 @@ components:
           description: |-
             Identifies the committee of consensus.epoch. Nodes with equal epochs and different values follow different histories.
              It is empty if the node does not know that committee, and from earlier releases.
+        logWriteUs:
+          type:
+            - integer
+            - string
+          title: log_write_us
+          format: int64
+          description: The typical time of a write to the log, with its fsync, in the last 8 seconds; 0 if unknown.
+        computationUs:
+          type:
+            - integer
+            - string
+          title: computation_us
+          format: int64
+          description: Likewise, the time to execute, check and apply a batch of another leader.
       title: PartitionStatus
       additionalProperties: false
       description: PartitionStatus is the state of one partition on one node.
@@ -3622,6 +3785,31 @@ components:
         - SUBSCRIPTION_POLICY_OPEN
         - SUBSCRIPTION_POLICY_APPROVED
       description: SubscriptionPolicy says which chains may subscribe to a publisher.
+    cairn.v1.TimingRecords:
+      type: object
+      properties:
+        timeUs:
+          type:
+            - integer
+            - string
+          title: time_us
+          format: int64
+          description: The clock of all times in this message, in Unix microseconds.
+        batches:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.BatchTiming'
+          title: batches
+        hostCounters:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.HostCounters'
+          title: host_counters
+      title: TimingRecords
+      additionalProperties: false
+      description: |-
+        TimingRecords is what "cairn bench" needs to show where the time goes. A node retains
+         2,048 batches per partition and about a minute of counters, and returns the oldest first.
     cairn.v1.TrafficStatus:
       type: object
       properties:

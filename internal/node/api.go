@@ -20,7 +20,7 @@ func (n *node) startAPI() error {
 	serverConfig := api.Config{
 		Genesis: n.genesis, Verifier: n.verifier, Signer: n.signer, Self: netclient.ConvertNode(n.findOwnEntry()), ListNodes: n.listPoolNodes,
 		Replicas: map[protocol.PartitionID]*replica.Replica{}, StorageFailure: n.warnings.getWarning(warningStorage), HistoryIndexes: n.historyIndexes,
-		Version: version.Get(), DescribeHost: n.describeHost, Logger: n.logger,
+		Version: version.Get(), DescribeHost: n.describeHost, ListTimingRecords: n.listTimingRecords, Logger: n.logger,
 		StoreReservations: n.storeReservations, IsDraining: n.reservations.IsDraining,
 		ForwardCredentials: n.credentials, DescribeRecoveryLog: n.describeRecoveryLog,
 		Limits: api.Limits{

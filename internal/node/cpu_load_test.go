@@ -2,9 +2,10 @@ package node
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
+
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
 func TestSpareCores(t *testing.T) {
@@ -14,16 +15,17 @@ func TestSpareCores(t *testing.T) {
 		"four nodes":        {32, 4, 16, 32, 4},
 		"busy neighbours":   {32, 0.1, 24, 32, 0.25},
 		"container's quota": {2, 1.5, 1.5, 32, 0.5},
+		"half a core":       {0.5, 0.3, 0.3, 32, 0.2},
 		"without /proc":     {4, 1, 0, 0, 3},
 		"idle":              {4, 0, 0, 4, 1},
 	} {
-		meter, sample := cpuMeter{}, cpuSample{time: time.Unix(1e9, 0)}
-		for range 50 {
-			meter.recordSample(sample, host.maxCores)
-			sample.time = sample.time.Add(time.Second)
-			sample.processTime += time.Duration(host.processCores * float64(time.Second))
-			sample.hostBusySeconds += host.busyCores
-			sample.hostTotalSeconds += host.totalCores
+		var meter cpuMeter
+		for second := range 50 {
+			elapsed := float64(second)
+			meter.recordSample(&cairnv1.HostCounters{
+				TimeUs: int64(second) * 1e6, ProcessSeconds: elapsed * host.processCores,
+				TaskSeconds: elapsed * host.busyCores, IdleSeconds: elapsed * (host.totalCores - host.busyCores),
+			}, host.maxCores)
 		}
 		require.InDelta(t, host.expected, meter.getSpareCores(), 0.01, name)
 	}

@@ -72,6 +72,7 @@ func (n *node) describeHost(status *cairnv1.NodeStatus) {
 	n.changes.observeStatus(status, time.Now())
 	status.StorageFailed, status.Draining, status.Reservations = n.hasStorageFailure(), n.reservations.IsDraining(), n.reservations.ListReservations()
 	status.ExpiredReservations = n.reservations.ListExpiredReservations()
+	status.Cpu = n.describeCPU()
 	if usage := n.diskUsage.Load(); usage != nil {
 		status.DiskFreeBytes, status.DiskSizeBytes = usage.AvailBytes, usage.TotalBytes
 	}

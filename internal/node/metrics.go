@@ -43,7 +43,7 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 	sink.withLabel("version", version.Get()).add("build_info", "Always 1.", 1)
 	sink.addFlag("ready", "Whether /readyz succeeds.", n.GetStatus().Ready)
 	sink.addFlag("archive", "Whether the node is an archive.", n.config.Archive)
-	sink.add("memory_limit_bytes", "The configured memory_limit.", float64(n.config.MemoryLimit))
+	sink.add("memory_limit_bytes", "memory_limit, or the container's limit if that is lower.", float64(n.config.MemoryLimit))
 	for kind := range warningKindCount {
 		sink.withLabel("kind", warningNames[kind]).addFlag("warning", "Whether the node has a problem of this kind.", n.warnings.getWarning(kind) != nil)
 	}
@@ -58,6 +58,7 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 	sink.addFlag("archives_configured", "Whether the nodes file lists an archive.",
 		slices.ContainsFunc(n.addresses.listNodes(), func(entry netdir.Node) bool { return entry.Archive }))
 	n.collectAccess(sink)
+	n.collectTiming(sink)
 	set := n.replicas.Load()
 	if set == nil {
 		return
@@ -181,13 +182,12 @@ func collectTraffic(sink metricSink, traffic *replica.Traffic) {
 	sink.add("credits_total", "Payments that reached their final recipient.", float64(traffic.Credits))
 	sink.add("refunds_total", "Payments that returned to their payer.", float64(traffic.Refunds))
 	sink.add("checkpoints_total", "Certified checkpoint blocks.", float64(traffic.Checkpoints))
-	buckets, cumulativeCount := map[float64]uint64{}, uint64(0)
-	for index, boundMs := range replica.LatencyBoundsMs {
-		cumulativeCount += traffic.LatencyCounts[index]
-		buckets[float64(boundMs)/1000] = cumulativeCount
+	var bounds []time.Duration
+	for _, boundMs := range replica.LatencyBoundsMs {
+		bounds = append(bounds, time.Duration(boundMs)*time.Millisecond)
 	}
-	description := sink.describeMetric("settlement_seconds", "Time from the timestamp in a payment's operation ID until the node applied its credit.")
-	sink.output <- prometheus.MustNewConstHistogram(description, traffic.Credits, float64(traffic.LatencySumMs)/1000, buckets)
+	sink.addHistogram("settlement_seconds", "Time from the timestamp in a payment's operation ID until the node applied its credit.",
+		bounds, traffic.LatencyCounts[:], float64(traffic.LatencySumMs)/1000)
 }
 
 // metricSink emits metrics that share some labels.
@@ -209,6 +209,16 @@ func (s metricSink) add(name, help string, value float64) {
 		valueType = prometheus.CounterValue
 	}
 	s.output <- prometheus.MustNewConstMetric(s.describeMetric(name, help), valueType, value)
+}
+
+// addHistogram takes one more element in counts than in bounds, for the durations above the last bound.
+func (s metricSink) addHistogram(name, help string, bounds []time.Duration, counts []uint64, sumSeconds float64) {
+	buckets, cumulativeCount := map[float64]uint64{}, uint64(0)
+	for index, bound := range bounds {
+		cumulativeCount += counts[index]
+		buckets[bound.Seconds()] = cumulativeCount
+	}
+	s.output <- prometheus.MustNewConstHistogram(s.describeMetric(name, help), cumulativeCount+counts[len(bounds)], sumSeconds, buckets)
 }
 
 func (s metricSink) describeMetric(name, help string) *prometheus.Desc {

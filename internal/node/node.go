@@ -24,6 +24,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/node/api"
 	"github.com/corvane-pay/cairn/internal/node/clock"
 	"github.com/corvane-pay/cairn/internal/node/config"
+	"github.com/corvane-pay/cairn/internal/node/resources"
 	"github.com/corvane-pay/cairn/internal/node/trace"
 	"github.com/corvane-pay/cairn/internal/ops/maintenance"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
@@ -90,6 +91,7 @@ type node struct {
 	// repairCount is the number of times that this process has restarted its services.
 	repairCount  int
 	storeScrub   storeScrubCounters
+	sampler      *resources.Sampler
 	cpuMeter     cpuMeter
 	gcForecaster gcForecaster
 
@@ -106,6 +108,12 @@ type node struct {
 // voting or answering for the affected chains, to report the cause. After a
 // checksum error in its store it restarts its services, which rebuilds the store.
 func Run(ctx context.Context, configuration config.Node, logger *slog.Logger) error {
+	container := resources.OpenContainer()
+	var err error
+	if configuration.MemoryLimit, err = fitMemoryLimit(configuration.MemoryLimit, container.ReadMemoryLimit()); err != nil {
+		return err
+	}
+	sampler := resources.NewSampler(container)
 	var storageFailure error
 	// The clock outlasts a repair, which must not make the node accept a step of the wall clock.
 	var processClock *clock.Clock
@@ -122,6 +130,8 @@ func Run(ctx context.Context, configuration config.Node, logger *slog.Logger) er
 			processClock = clock.New(n.faults.Settings().WallClockOffset)
 		}
 		n.clock, n.witnesses, n.submitted, n.forkHeights = processClock, witnesses, submitted, forkHeights
+		n.sampler = sampler
+		sampler.TakeSample(processClock.Now())
 		n.warnings.setWarning(warningStorage, storageFailure)
 		if err := n.runServices(ctx); errors.Is(err, errRepairNeeded) {
 			repairCount++
@@ -194,7 +204,7 @@ func (n *node) loadFiles() (err error) {
 
 func (n *node) startServices(ctx context.Context) error {
 	n.logger.Info("starting", "version", version.Get(), "name", n.findOwnEntry().Name, "key", n.signer.PublicKey(),
-		"network", n.verifier.Network().ID, "partitions", n.partitionIDs,
+		"network", n.verifier.Network().ID, "partitions", n.partitionIDs, "cores", maxCores, "memory_limit", n.config.MemoryLimit,
 		"peer", n.config.Peer.Listen, "api", n.config.API.Listen, "admin", n.config.Admin.Listen)
 	if err := n.loadAccess(); err != nil {
 		return err
@@ -295,7 +305,7 @@ func (n *node) runMaintenance(ctx context.Context) error {
 			n.tuning.Runtime.setGoMemoryLimit(set.directory.Store.PageCache.MeasureBytes())
 			heap.updateGCPercent(set.Host, n.tuning.Runtime.GCPercent)
 		}
-		n.cpuMeter.recordSample(readCPUSample(), float64(coreCount))
+		n.cpuMeter.recordSample(n.sampler.TakeSample(n.clock.Now()), maxCores)
 		n.gcForecaster.recordSample(readGCSample())
 		n.updateLeadership()
 	}

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"runtime"
 	"runtime/debug"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/node/hugepage"
 	"github.com/corvane-pay/cairn/internal/node/peer"
+	"github.com/corvane-pay/cairn/internal/node/resources"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica"
 	"github.com/corvane-pay/cairn/internal/storage"
@@ -61,8 +63,20 @@ const minFreeDiskDivisor = 20
 // maxSpareThreads bounds the default of Threads above the number of cores.
 const maxSpareThreads = 2
 
-// coreCount is read before a node sets GOMAXPROCS.
-var coreCount = runtime.GOMAXPROCS(0)
+// maxCores is read before a node sets GOMAXPROCS. The runtime rounds a container's quota up, and to at least 2.
+var (
+	maxCores  = min(float64(runtime.GOMAXPROCS(0)), resources.OpenContainer().ReadCPUQuota())
+	coreCount = int(math.Ceil(maxCores))
+)
+
+// fitMemoryLimit lowers memory_limit to the limit of the container, above which the kernel would kill the node.
+func fitMemoryLimit(configured config.ByteSize, containerBytes int64) (config.ByteSize, error) {
+	limit := config.ByteSize(containerBytes)
+	if limit < config.MinMemoryLimit {
+		return 0, fmt.Errorf("the container's memory limit is %s, expected at least %s", limit, config.MinMemoryLimit)
+	}
+	return min(configured, limit), nil
+}
 
 // Tuning holds the options of every part of a node. ListKeys names those that an operator can set.
 type Tuning struct {

@@ -17,6 +17,16 @@ func resolveAssignment(key, value string) (Tuning, error) {
 	return ResolveTuning(configuration, 1)
 }
 
+func TestMemoryLimitFitsTheContainer(t *testing.T) {
+	for containerBytes, expected := range map[int64]config.ByteSize{1 << 30: 1 << 30, 1 << 40: 4 << 30} {
+		limit, err := fitMemoryLimit(4<<30, containerBytes)
+		require.NoError(t, err)
+		require.Equal(t, expected, limit)
+	}
+	_, err := fitMemoryLimit(4<<30, 32<<20)
+	require.ErrorContains(t, err, "the container's memory limit is 32 MiB")
+}
+
 func TestEveryTuningKeyAcceptsItsDefaultAndIsDocumented(t *testing.T) {
 	expected, err := ResolveTuning(config.DefaultNode(), 1)
 	require.NoError(t, err)

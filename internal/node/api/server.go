@@ -45,6 +45,8 @@ type Config struct {
 	Version        string
 	// DescribeHost adds to status what concerns the node as a whole.
 	DescribeHost func(status *cairnv1.NodeStatus)
+	// ListTimingRecords returns the records that are later than since.
+	ListTimingRecords func(since time.Time) *cairnv1.TimingRecords
 	// StoreReservations returns the reservations that the node holds afterwards.
 	StoreReservations func([]*cairnv1.Reservation) ([]*cairnv1.Reservation, error)
 	// DescribeRecoveryLog answers a GetRecoveryLogRequest without heights.

@@ -16,8 +16,13 @@ import (
 )
 
 // GetStatus implements cairnv1.CairnServiceHandler.
-func (s *Server) GetStatus(context.Context, *cairnv1.GetStatusRequest) (*cairnv1.GetStatusResponse, error) {
-	return &cairnv1.GetStatusResponse{Status: s.GetNodeStatus()}, nil
+func (s *Server) GetStatus(_ context.Context, request *cairnv1.GetStatusRequest) (*cairnv1.GetStatusResponse, error) {
+	response := &cairnv1.GetStatusResponse{}
+	if request.TimingSinceUs != nil { // First, because the caller compares its clock with that of the records.
+		response.Timing = s.config.ListTimingRecords(time.UnixMicro(*request.TimingSinceUs))
+	}
+	response.Status = s.GetNodeStatus()
+	return response, nil
 }
 
 // GetNodeStatus returns the node's state without waiting for any replica's loop.
@@ -29,6 +34,8 @@ func (s *Server) GetNodeStatus() *cairnv1.NodeStatus {
 	}
 	for _, id := range slices.Sorted(maps.Keys(s.partitions)) {
 		described := describeReplica(s.partitions[id].replica.Status(), now)
+		recent := s.partitions[id].replica.Timing().GetRecent()
+		described.LogWriteUs, described.ComputationUs = recent.LogWrite.Microseconds(), recent.Computation.Microseconds()
 		if record, isKnown := s.config.Verifier.FindEpoch(protocol.Epoch(described.Consensus.GetEpoch())); isKnown {
 			described.CommitteeFingerprint = record.ComputeFingerprint().String()
 		}

@@ -23,3 +23,16 @@ func (h *Histogram) addDuration(duration time.Duration) {
 	h.Counts[bucket]++
 	h.Sum += duration
 }
+
+func (h *Histogram) addInterval(batch *Batch, from, to Kind) {
+	if batch.HasEvent(from) && batch.HasEvent(to) {
+		h.addDuration(batch.MeasureInterval(from, to))
+	}
+}
+
+func (h *Histogram) add(other *Histogram) {
+	for index, count := range other.Counts {
+		h.Counts[index] += count
+	}
+	h.Sum += other.Sum
+}

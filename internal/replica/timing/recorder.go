@@ -24,7 +24,9 @@ type Recorder struct {
 	// recent is a ring buffer, whose oldest element is at finishedCount modulo its length.
 	recent        []Batch
 	finishedCount int
-	writes        Histogram
+
+	totals                  Totals
+	logWrites, computations recentMeans
 }
 
 // NewRecorder returns a Recorder that takes the time from now.
@@ -52,12 +54,18 @@ func (r *Recorder) RecordEvents(events ...Event) {
 // FinishBatch records Applied, and makes the batch available to ListBatches.
 func (r *Recorder) FinishBatch(certificate *protocol.Certificate, operationCount int) {
 	height := certificate.Header.Height
-	r.Record(Applied, height)
+	now := r.now()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	batch := &r.open[height%maxOpenBatches]
+	batch.addEvent(Event{Kind: Applied, Height: height, Time: now})
 	batch.Round = certificate.Round
 	batch.OperationCount = operationCount
+	r.totals.addBatch(batch)
+	// A node that gets the certificate before it can vote executes the batch after Logged.
+	if batch.HasEvent(Logged) && !batch.HasEvent(Proposed) {
+		r.computations.addDuration(now, batch.MeasureInterval(ExecutionStarted, Validated)+batch.MeasureInterval(Logged, Applied))
+	}
 	if len(r.recent) < maxRecentBatches {
 		r.recent = append(r.recent, *batch)
 	} else {
@@ -88,13 +96,29 @@ func (r *Recorder) MeasureWrites(offload func(work, done func())) func(work, don
 		offload(func() {
 			startTime := r.now()
 			work()
-			r.recordWrite(r.now().Sub(startTime))
+			r.recordWrite(startTime, r.now())
 		}, done)
 	}
 }
 
-func (r *Recorder) recordWrite(duration time.Duration) {
+func (r *Recorder) recordWrite(startTime, endTime time.Time) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.writes.addDuration(duration)
+	r.totals.LogWrites.addDuration(endTime.Sub(startTime))
+	r.logWrites.addDuration(endTime, endTime.Sub(startTime))
+}
+
+// AddTotals adds the recorder's counts to totals.
+func (r *Recorder) AddTotals(totals *Totals) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	totals.add(&r.totals)
+}
+
+// GetRecent returns the typical durations of the last seconds.
+func (r *Recorder) GetRecent() Recent {
+	now := r.now()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return Recent{LogWrite: r.logWrites.computeMedian(now), Computation: r.computations.computeMedian(now)}
 }

@@ -62,3 +62,26 @@ func TestRecorderRetainsOnlyRecentBatchesInOrder(t *testing.T) {
 	require.Len(t, r.ListBatches(r.time.Add(-3*time.Millisecond)), 3)
 	require.Empty(t, r.ListBatches(r.time))
 }
+
+func TestRecentDurationsIgnoreOnePauseAndExpire(t *testing.T) {
+	r := newTestRecorder()
+	write := r.MeasureWrites(func(work, _ func()) { work() })
+	writeEachSecond := func(count int, duration time.Duration) {
+		for range count {
+			r.time = r.time.Truncate(time.Second).Add(time.Second)
+			write(func() { r.time = r.time.Add(duration) }, nil)
+		}
+	}
+	writeEachSecond(minRecentSeconds-1, time.Millisecond)
+	require.Zero(t, r.GetRecent().LogWrite)
+	writeEachSecond(1, 900*time.Millisecond)
+	require.Equal(t, time.Millisecond, r.GetRecent().LogWrite)
+	writeEachSecond(minRecentSeconds, 15*time.Millisecond)
+	require.Equal(t, 15*time.Millisecond, r.GetRecent().LogWrite)
+	r.time = r.time.Add(recentSeconds * time.Second)
+	require.Zero(t, r.GetRecent().LogWrite)
+
+	var totals Totals
+	r.AddTotals(&totals)
+	require.Equal(t, [len(BucketBounds) + 1]uint64{1: 4, 5: 5, 9: 1}, totals.LogWrites.Counts)
+}

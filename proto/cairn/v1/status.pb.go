@@ -22,7 +22,9 @@ const (
 )
 
 type GetStatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If present, the response has the timing records that are later than this value of TimingRecords.time_us.
+	TimingSinceUs *int64 `protobuf:"varint,1,opt,name=timing_since_us,json=timingSinceUs,proto3,oneof" json:"timing_since_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -57,9 +59,17 @@ func (*GetStatusRequest) Descriptor() ([]byte, []int) {
 	return file_cairn_v1_status_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *GetStatusRequest) GetTimingSinceUs() int64 {
+	if x != nil && x.TimingSinceUs != nil {
+		return *x.TimingSinceUs
+	}
+	return 0
+}
+
 type GetStatusResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Status        *NodeStatus            `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
+	Timing        *TimingRecords         `protobuf:"bytes,2,opt,name=timing,proto3" json:"timing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -101,6 +111,13 @@ func (x *GetStatusResponse) GetStatus() *NodeStatus {
 	return nil
 }
 
+func (x *GetStatusResponse) GetTiming() *TimingRecords {
+	if x != nil {
+		return x.Timing
+	}
+	return nil
+}
+
 // NodeStatus is what one node reports about itself.
 type NodeStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -129,7 +146,8 @@ type NodeStatus struct {
 	// The node's own granted outages that expired within the last day without a release, oldest first.
 	ExpiredReservations []*Reservation `protobuf:"bytes,46,rep,name=expired_reservations,json=expiredReservations,proto3" json:"expired_reservations,omitempty"`
 	// The highest protocol version that the node's build executes. Builds without version 3 report 0.
-	MaxProtocolVersion uint32 `protobuf:"varint,47,opt,name=max_protocol_version,json=maxProtocolVersion,proto3" json:"max_protocol_version,omitempty"`
+	MaxProtocolVersion uint32     `protobuf:"varint,47,opt,name=max_protocol_version,json=maxProtocolVersion,proto3" json:"max_protocol_version,omitempty"`
+	Cpu                *CpuStatus `protobuf:"bytes,60,opt,name=cpu,proto3" json:"cpu,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -276,6 +294,95 @@ func (x *NodeStatus) GetMaxProtocolVersion() uint32 {
 	return 0
 }
 
+func (x *NodeStatus) GetCpu() *CpuStatus {
+	if x != nil {
+		return x.Cpu
+	}
+	return nil
+}
+
+// CpuStatus describes the last 8 seconds of the CPUs that the node may use.
+type CpuStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cores that the node may use, within its container's quota.
+	Cores float64 `protobuf:"fixed64,1,opt,name=cores,proto3" json:"cores,omitempty"`
+	// The cores that its process has used.
+	ProcessCores float64 `protobuf:"fixed64,2,opt,name=process_cores,json=processCores,proto3" json:"process_cores,omitempty"`
+	// The part of the time, from 0 to 1, that was not idle.
+	BusyShare float64 `protobuf:"fixed64,3,opt,name=busy_share,json=busyShare,proto3" json:"busy_share,omitempty"`
+	// The part that the hypervisor gave to other guests.
+	StolenShare float64 `protobuf:"fixed64,4,opt,name=stolen_share,json=stolenShare,proto3" json:"stolen_share,omitempty"`
+	// The mean number of CPUs on which the container's quota kept the process from running.
+	ThrottledCores float64 `protobuf:"fixed64,5,opt,name=throttled_cores,json=throttledCores,proto3" json:"throttled_cores,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *CpuStatus) Reset() {
+	*x = CpuStatus{}
+	mi := &file_cairn_v1_status_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CpuStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CpuStatus) ProtoMessage() {}
+
+func (x *CpuStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_status_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CpuStatus.ProtoReflect.Descriptor instead.
+func (*CpuStatus) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_status_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *CpuStatus) GetCores() float64 {
+	if x != nil {
+		return x.Cores
+	}
+	return 0
+}
+
+func (x *CpuStatus) GetProcessCores() float64 {
+	if x != nil {
+		return x.ProcessCores
+	}
+	return 0
+}
+
+func (x *CpuStatus) GetBusyShare() float64 {
+	if x != nil {
+		return x.BusyShare
+	}
+	return 0
+}
+
+func (x *CpuStatus) GetStolenShare() float64 {
+	if x != nil {
+		return x.StolenShare
+	}
+	return 0
+}
+
+func (x *CpuStatus) GetThrottledCores() float64 {
+	if x != nil {
+		return x.ThrottledCores
+	}
+	return 0
+}
+
 // PartitionStatus is the state of one partition on one node.
 type PartitionStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -306,13 +413,17 @@ type PartitionStatus struct {
 	// Identifies the committee of consensus.epoch. Nodes with equal epochs and different values follow different histories.
 	// It is empty if the node does not know that committee, and from earlier releases.
 	CommitteeFingerprint string `protobuf:"bytes,47,opt,name=committee_fingerprint,json=committeeFingerprint,proto3" json:"committee_fingerprint,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The typical time of a write to the log, with its fsync, in the last 8 seconds; 0 if unknown.
+	LogWriteUs int64 `protobuf:"varint,60,opt,name=log_write_us,json=logWriteUs,proto3" json:"log_write_us,omitempty"`
+	// Likewise, the time to execute, check and apply a batch of another leader.
+	ComputationUs int64 `protobuf:"varint,61,opt,name=computation_us,json=computationUs,proto3" json:"computation_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PartitionStatus) Reset() {
 	*x = PartitionStatus{}
-	mi := &file_cairn_v1_status_proto_msgTypes[3]
+	mi := &file_cairn_v1_status_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -324,7 +435,7 @@ func (x *PartitionStatus) String() string {
 func (*PartitionStatus) ProtoMessage() {}
 
 func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_status_proto_msgTypes[3]
+	mi := &file_cairn_v1_status_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -337,7 +448,7 @@ func (x *PartitionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatus.ProtoReflect.Descriptor instead.
 func (*PartitionStatus) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_status_proto_rawDescGZIP(), []int{3}
+	return file_cairn_v1_status_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PartitionStatus) GetPartition() uint32 {
@@ -459,6 +570,20 @@ func (x *PartitionStatus) GetCommitteeFingerprint() string {
 	return ""
 }
 
+func (x *PartitionStatus) GetLogWriteUs() int64 {
+	if x != nil {
+		return x.LogWriteUs
+	}
+	return 0
+}
+
+func (x *PartitionStatus) GetComputationUs() int64 {
+	if x != nil {
+		return x.ComputationUs
+	}
+	return 0
+}
+
 // TrafficStatus counts the payments that a node has seen credited since it started.
 type TrafficStatus struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -474,7 +599,7 @@ type TrafficStatus struct {
 
 func (x *TrafficStatus) Reset() {
 	*x = TrafficStatus{}
-	mi := &file_cairn_v1_status_proto_msgTypes[4]
+	mi := &file_cairn_v1_status_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +611,7 @@ func (x *TrafficStatus) String() string {
 func (*TrafficStatus) ProtoMessage() {}
 
 func (x *TrafficStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_status_proto_msgTypes[4]
+	mi := &file_cairn_v1_status_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +624,7 @@ func (x *TrafficStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrafficStatus.ProtoReflect.Descriptor instead.
 func (*TrafficStatus) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_status_proto_rawDescGZIP(), []int{4}
+	return file_cairn_v1_status_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TrafficStatus) GetCredits() uint64 {
@@ -550,7 +675,7 @@ type LogStatus struct {
 
 func (x *LogStatus) Reset() {
 	*x = LogStatus{}
-	mi := &file_cairn_v1_status_proto_msgTypes[5]
+	mi := &file_cairn_v1_status_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +687,7 @@ func (x *LogStatus) String() string {
 func (*LogStatus) ProtoMessage() {}
 
 func (x *LogStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_status_proto_msgTypes[5]
+	mi := &file_cairn_v1_status_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +700,7 @@ func (x *LogStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogStatus.ProtoReflect.Descriptor instead.
 func (*LogStatus) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_status_proto_rawDescGZIP(), []int{5}
+	return file_cairn_v1_status_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LogStatus) GetFirstBatchHeight() uint64 {
@@ -645,7 +770,7 @@ type BatchRange struct {
 
 func (x *BatchRange) Reset() {
 	*x = BatchRange{}
-	mi := &file_cairn_v1_status_proto_msgTypes[6]
+	mi := &file_cairn_v1_status_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +782,7 @@ func (x *BatchRange) String() string {
 func (*BatchRange) ProtoMessage() {}
 
 func (x *BatchRange) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_status_proto_msgTypes[6]
+	mi := &file_cairn_v1_status_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +795,7 @@ func (x *BatchRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchRange.ProtoReflect.Descriptor instead.
 func (*BatchRange) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_status_proto_rawDescGZIP(), []int{6}
+	return file_cairn_v1_status_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BatchRange) GetFirstBatchHeight() uint64 {
@@ -718,7 +843,7 @@ type ConsensusStatus struct {
 
 func (x *ConsensusStatus) Reset() {
 	*x = ConsensusStatus{}
-	mi := &file_cairn_v1_status_proto_msgTypes[7]
+	mi := &file_cairn_v1_status_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +855,7 @@ func (x *ConsensusStatus) String() string {
 func (*ConsensusStatus) ProtoMessage() {}
 
 func (x *ConsensusStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_status_proto_msgTypes[7]
+	mi := &file_cairn_v1_status_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +868,7 @@ func (x *ConsensusStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsensusStatus.ProtoReflect.Descriptor instead.
 func (*ConsensusStatus) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_status_proto_rawDescGZIP(), []int{7}
+	return file_cairn_v1_status_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ConsensusStatus) GetEpoch() uint64 {
@@ -874,7 +999,7 @@ type LedgerStatus struct {
 
 func (x *LedgerStatus) Reset() {
 	*x = LedgerStatus{}
-	mi := &file_cairn_v1_status_proto_msgTypes[8]
+	mi := &file_cairn_v1_status_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +1011,7 @@ func (x *LedgerStatus) String() string {
 func (*LedgerStatus) ProtoMessage() {}
 
 func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_status_proto_msgTypes[8]
+	mi := &file_cairn_v1_status_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +1024,7 @@ func (x *LedgerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerStatus.ProtoReflect.Descriptor instead.
 func (*LedgerStatus) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_status_proto_rawDescGZIP(), []int{8}
+	return file_cairn_v1_status_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LedgerStatus) GetChainCount() uint64 {
@@ -977,7 +1102,7 @@ type UnavailableChain struct {
 
 func (x *UnavailableChain) Reset() {
 	*x = UnavailableChain{}
-	mi := &file_cairn_v1_status_proto_msgTypes[9]
+	mi := &file_cairn_v1_status_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1114,7 @@ func (x *UnavailableChain) String() string {
 func (*UnavailableChain) ProtoMessage() {}
 
 func (x *UnavailableChain) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_status_proto_msgTypes[9]
+	mi := &file_cairn_v1_status_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1127,7 @@ func (x *UnavailableChain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnavailableChain.ProtoReflect.Descriptor instead.
 func (*UnavailableChain) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_status_proto_rawDescGZIP(), []int{9}
+	return file_cairn_v1_status_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *UnavailableChain) GetChain() uint64 {
@@ -1047,7 +1172,7 @@ type RestoreStatus struct {
 
 func (x *RestoreStatus) Reset() {
 	*x = RestoreStatus{}
-	mi := &file_cairn_v1_status_proto_msgTypes[10]
+	mi := &file_cairn_v1_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1184,7 @@ func (x *RestoreStatus) String() string {
 func (*RestoreStatus) ProtoMessage() {}
 
 func (x *RestoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_status_proto_msgTypes[10]
+	mi := &file_cairn_v1_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1197,7 @@ func (x *RestoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreStatus.ProtoReflect.Descriptor instead.
 func (*RestoreStatus) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_status_proto_rawDescGZIP(), []int{10}
+	return file_cairn_v1_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RestoreStatus) GetPivotBatchHeight() uint64 {
@@ -1138,14 +1263,307 @@ func (x *RestoreStatus) GetInvalidItems() map[string]uint64 {
 	return nil
 }
 
+// TimingRecords is what "cairn bench" needs to show where the time goes. A node retains
+// 2,048 batches per partition and about a minute of counters, and returns the oldest first.
+type TimingRecords struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The clock of all times in this message, in Unix microseconds.
+	TimeUs        int64           `protobuf:"varint,1,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	Batches       []*BatchTiming  `protobuf:"bytes,2,rep,name=batches,proto3" json:"batches,omitempty"`
+	HostCounters  []*HostCounters `protobuf:"bytes,3,rep,name=host_counters,json=hostCounters,proto3" json:"host_counters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TimingRecords) Reset() {
+	*x = TimingRecords{}
+	mi := &file_cairn_v1_status_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimingRecords) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimingRecords) ProtoMessage() {}
+
+func (x *TimingRecords) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_status_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimingRecords.ProtoReflect.Descriptor instead.
+func (*TimingRecords) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_status_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *TimingRecords) GetTimeUs() int64 {
+	if x != nil {
+		return x.TimeUs
+	}
+	return 0
+}
+
+func (x *TimingRecords) GetBatches() []*BatchTiming {
+	if x != nil {
+		return x.Batches
+	}
+	return nil
+}
+
+func (x *TimingRecords) GetHostCounters() []*HostCounters {
+	if x != nil {
+		return x.HostCounters
+	}
+	return nil
+}
+
+// BatchTiming says when the steps of an applied batch ended on one node.
+type BatchTiming struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Partition      uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Height         uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	Round          uint32                 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
+	OperationCount uint32                 `protobuf:"varint,4,opt,name=operation_count,json=operationCount,proto3" json:"operation_count,omitempty"`
+	// From index 1: build started, proposed, proposal received, execution started, executed, validated, prepare vote
+	// signed and sent, locked, commit vote signed and sent, commit quorum reached, certified, logged, applied.
+	// An event that did not occur on this node has 0.
+	EventTimesUs []int64 `protobuf:"varint,5,rep,packed,name=event_times_us,json=eventTimesUs,proto3" json:"event_times_us,omitempty"`
+	// On a node that collected the votes, the keys of the members whose votes arrived last.
+	LastPrepareVoter string `protobuf:"bytes,6,opt,name=last_prepare_voter,json=lastPrepareVoter,proto3" json:"last_prepare_voter,omitempty"`
+	LastCommitVoter  string `protobuf:"bytes,7,opt,name=last_commit_voter,json=lastCommitVoter,proto3" json:"last_commit_voter,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *BatchTiming) Reset() {
+	*x = BatchTiming{}
+	mi := &file_cairn_v1_status_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchTiming) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchTiming) ProtoMessage() {}
+
+func (x *BatchTiming) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_status_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchTiming.ProtoReflect.Descriptor instead.
+func (*BatchTiming) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_status_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *BatchTiming) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *BatchTiming) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *BatchTiming) GetRound() uint32 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *BatchTiming) GetOperationCount() uint32 {
+	if x != nil {
+		return x.OperationCount
+	}
+	return 0
+}
+
+func (x *BatchTiming) GetEventTimesUs() []int64 {
+	if x != nil {
+		return x.EventTimesUs
+	}
+	return nil
+}
+
+func (x *BatchTiming) GetLastPrepareVoter() string {
+	if x != nil {
+		return x.LastPrepareVoter
+	}
+	return ""
+}
+
+func (x *BatchTiming) GetLastCommitVoter() string {
+	if x != nil {
+		return x.LastCommitVoter
+	}
+	return ""
+}
+
+// HostCounters is one sample of cumulative counters. Those that the system lacks are 0.
+type HostCounters struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	TimeUs int64                  `protobuf:"varint,1,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
+	// The CPU time of the node's process.
+	ProcessSeconds float64 `protobuf:"fixed64,2,opt,name=process_seconds,json=processSeconds,proto3" json:"process_seconds,omitempty"`
+	// The time of the CPUs that the process may use, by state. Tasks include the process.
+	TaskSeconds      float64 `protobuf:"fixed64,3,opt,name=task_seconds,json=taskSeconds,proto3" json:"task_seconds,omitempty"`
+	InterruptSeconds float64 `protobuf:"fixed64,4,opt,name=interrupt_seconds,json=interruptSeconds,proto3" json:"interrupt_seconds,omitempty"`
+	IoWaitSeconds    float64 `protobuf:"fixed64,5,opt,name=io_wait_seconds,json=ioWaitSeconds,proto3" json:"io_wait_seconds,omitempty"`
+	StolenSeconds    float64 `protobuf:"fixed64,6,opt,name=stolen_seconds,json=stolenSeconds,proto3" json:"stolen_seconds,omitempty"`
+	IdleSeconds      float64 `protobuf:"fixed64,7,opt,name=idle_seconds,json=idleSeconds,proto3" json:"idle_seconds,omitempty"`
+	// The time for which the container's quota kept the process from a CPU.
+	ThrottledSeconds float64 `protobuf:"fixed64,8,opt,name=throttled_seconds,json=throttledSeconds,proto3" json:"throttled_seconds,omitempty"`
+	// The traffic of the busiest network interface, other than loopback.
+	ReceivedBytes uint64 `protobuf:"varint,9,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
+	SentBytes     uint64 `protobuf:"varint,10,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
+	// What the process has written to disks.
+	WrittenBytes  uint64 `protobuf:"varint,11,opt,name=written_bytes,json=writtenBytes,proto3" json:"written_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostCounters) Reset() {
+	*x = HostCounters{}
+	mi := &file_cairn_v1_status_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostCounters) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostCounters) ProtoMessage() {}
+
+func (x *HostCounters) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_status_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostCounters.ProtoReflect.Descriptor instead.
+func (*HostCounters) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_status_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *HostCounters) GetTimeUs() int64 {
+	if x != nil {
+		return x.TimeUs
+	}
+	return 0
+}
+
+func (x *HostCounters) GetProcessSeconds() float64 {
+	if x != nil {
+		return x.ProcessSeconds
+	}
+	return 0
+}
+
+func (x *HostCounters) GetTaskSeconds() float64 {
+	if x != nil {
+		return x.TaskSeconds
+	}
+	return 0
+}
+
+func (x *HostCounters) GetInterruptSeconds() float64 {
+	if x != nil {
+		return x.InterruptSeconds
+	}
+	return 0
+}
+
+func (x *HostCounters) GetIoWaitSeconds() float64 {
+	if x != nil {
+		return x.IoWaitSeconds
+	}
+	return 0
+}
+
+func (x *HostCounters) GetStolenSeconds() float64 {
+	if x != nil {
+		return x.StolenSeconds
+	}
+	return 0
+}
+
+func (x *HostCounters) GetIdleSeconds() float64 {
+	if x != nil {
+		return x.IdleSeconds
+	}
+	return 0
+}
+
+func (x *HostCounters) GetThrottledSeconds() float64 {
+	if x != nil {
+		return x.ThrottledSeconds
+	}
+	return 0
+}
+
+func (x *HostCounters) GetReceivedBytes() uint64 {
+	if x != nil {
+		return x.ReceivedBytes
+	}
+	return 0
+}
+
+func (x *HostCounters) GetSentBytes() uint64 {
+	if x != nil {
+		return x.SentBytes
+	}
+	return 0
+}
+
+func (x *HostCounters) GetWrittenBytes() uint64 {
+	if x != nil {
+		return x.WrittenBytes
+	}
+	return 0
+}
+
 var File_cairn_v1_status_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_status_proto_rawDesc = "" +
 	"\n" +
-	"\x15cairn/v1/status.proto\x12\bcairn.v1\x1a\x1acairn/v1/maintenance.proto\x1a\x16cairn/v1/network.proto\"\x12\n" +
-	"\x10GetStatusRequest\"A\n" +
+	"\x15cairn/v1/status.proto\x12\bcairn.v1\x1a\x1acairn/v1/maintenance.proto\x1a\x16cairn/v1/network.proto\"S\n" +
+	"\x10GetStatusRequest\x12+\n" +
+	"\x0ftiming_since_us\x18\x01 \x01(\x03H\x00R\rtimingSinceUs\x88\x01\x01B\x12\n" +
+	"\x10_timing_since_us\"r\n" +
 	"\x11GetStatusResponse\x12,\n" +
-	"\x06status\x18\x01 \x01(\v2\x14.cairn.v1.NodeStatusR\x06status\"\xf4\x05\n" +
+	"\x06status\x18\x01 \x01(\v2\x14.cairn.v1.NodeStatusR\x06status\x12/\n" +
+	"\x06timing\x18\x02 \x01(\v2\x17.cairn.v1.TimingRecordsR\x06timing\"\x9b\x06\n" +
 	"\n" +
 	"NodeStatus\x12\"\n" +
 	"\x04node\x18\x01 \x01(\v2\x0e.cairn.v1.NodeR\x04node\x12\x1d\n" +
@@ -1166,10 +1584,18 @@ const file_cairn_v1_status_proto_rawDesc = "" +
 	"\freservations\x18\" \x03(\v2\x15.cairn.v1.ReservationR\freservations\x12\x1a\n" +
 	"\bdraining\x18# \x01(\bR\bdraining\x12H\n" +
 	"\x14expired_reservations\x18. \x03(\v2\x15.cairn.v1.ReservationR\x13expiredReservations\x120\n" +
-	"\x14max_protocol_version\x18/ \x01(\rR\x12maxProtocolVersion\x1aA\n" +
+	"\x14max_protocol_version\x18/ \x01(\rR\x12maxProtocolVersion\x12%\n" +
+	"\x03cpu\x18< \x01(\v2\x13.cairn.v1.CpuStatusR\x03cpu\x1aA\n" +
 	"\x13WarningsByKindEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb2\x05\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb1\x01\n" +
+	"\tCpuStatus\x12\x14\n" +
+	"\x05cores\x18\x01 \x01(\x01R\x05cores\x12#\n" +
+	"\rprocess_cores\x18\x02 \x01(\x01R\fprocessCores\x12\x1d\n" +
+	"\n" +
+	"busy_share\x18\x03 \x01(\x01R\tbusyShare\x12!\n" +
+	"\fstolen_share\x18\x04 \x01(\x01R\vstolenShare\x12'\n" +
+	"\x0fthrottled_cores\x18\x05 \x01(\x01R\x0ethrottledCores\"\xfb\x05\n" +
 	"\x0fPartitionStatus\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05phase\x18\x02 \x01(\tR\x05phase\x12\x14\n" +
@@ -1190,7 +1616,10 @@ const file_cairn_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"stalled_ms\x18\x1e \x01(\x03R\tstalledMs\x126\n" +
 	"\x17has_recent_equivocation\x18\x1f \x01(\bR\x15hasRecentEquivocation\x123\n" +
-	"\x15committee_fingerprint\x18/ \x01(\tR\x14committeeFingerprint\"|\n" +
+	"\x15committee_fingerprint\x18/ \x01(\tR\x14committeeFingerprint\x12 \n" +
+	"\flog_write_us\x18< \x01(\x03R\n" +
+	"logWriteUs\x12%\n" +
+	"\x0ecomputation_us\x18= \x01(\x03R\rcomputationUs\"|\n" +
 	"\rTrafficStatus\x12\x18\n" +
 	"\acredits\x18\x01 \x01(\x04R\acredits\x12*\n" +
 	"\x11latency_bounds_ms\x18\x02 \x03(\x04R\x0flatencyBoundsMs\x12%\n" +
@@ -1257,7 +1686,33 @@ const file_cairn_v1_status_proto_rawDesc = "" +
 	"\rinvalid_items\x18\t \x03(\v2).cairn.v1.RestoreStatus.InvalidItemsEntryR\finvalidItems\x1a?\n" +
 	"\x11InvalidItemsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B5Z3github.com/corvane-pay/cairn/proto/cairn/v1;cairnv1b\x06proto3"
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x96\x01\n" +
+	"\rTimingRecords\x12\x17\n" +
+	"\atime_us\x18\x01 \x01(\x03R\x06timeUs\x12/\n" +
+	"\abatches\x18\x02 \x03(\v2\x15.cairn.v1.BatchTimingR\abatches\x12;\n" +
+	"\rhost_counters\x18\x03 \x03(\v2\x16.cairn.v1.HostCountersR\fhostCounters\"\x82\x02\n" +
+	"\vBatchTiming\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x14\n" +
+	"\x05round\x18\x03 \x01(\rR\x05round\x12'\n" +
+	"\x0foperation_count\x18\x04 \x01(\rR\x0eoperationCount\x12$\n" +
+	"\x0eevent_times_us\x18\x05 \x03(\x03R\feventTimesUs\x12,\n" +
+	"\x12last_prepare_voter\x18\x06 \x01(\tR\x10lastPrepareVoter\x12*\n" +
+	"\x11last_commit_voter\x18\a \x01(\tR\x0flastCommitVoter\"\xaa\x03\n" +
+	"\fHostCounters\x12\x17\n" +
+	"\atime_us\x18\x01 \x01(\x03R\x06timeUs\x12'\n" +
+	"\x0fprocess_seconds\x18\x02 \x01(\x01R\x0eprocessSeconds\x12!\n" +
+	"\ftask_seconds\x18\x03 \x01(\x01R\vtaskSeconds\x12+\n" +
+	"\x11interrupt_seconds\x18\x04 \x01(\x01R\x10interruptSeconds\x12&\n" +
+	"\x0fio_wait_seconds\x18\x05 \x01(\x01R\rioWaitSeconds\x12%\n" +
+	"\x0estolen_seconds\x18\x06 \x01(\x01R\rstolenSeconds\x12!\n" +
+	"\fidle_seconds\x18\a \x01(\x01R\vidleSeconds\x12+\n" +
+	"\x11throttled_seconds\x18\b \x01(\x01R\x10throttledSeconds\x12%\n" +
+	"\x0ereceived_bytes\x18\t \x01(\x04R\rreceivedBytes\x12\x1d\n" +
+	"\n" +
+	"sent_bytes\x18\n" +
+	" \x01(\x04R\tsentBytes\x12#\n" +
+	"\rwritten_bytes\x18\v \x01(\x04R\fwrittenBytesB5Z3github.com/corvane-pay/cairn/proto/cairn/v1;cairnv1b\x06proto3"
 
 var (
 	file_cairn_v1_status_proto_rawDescOnce sync.Once
@@ -1271,46 +1726,54 @@ func file_cairn_v1_status_proto_rawDescGZIP() []byte {
 	return file_cairn_v1_status_proto_rawDescData
 }
 
-var file_cairn_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_cairn_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_cairn_v1_status_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),  // 0: cairn.v1.GetStatusRequest
 	(*GetStatusResponse)(nil), // 1: cairn.v1.GetStatusResponse
 	(*NodeStatus)(nil),        // 2: cairn.v1.NodeStatus
-	(*PartitionStatus)(nil),   // 3: cairn.v1.PartitionStatus
-	(*TrafficStatus)(nil),     // 4: cairn.v1.TrafficStatus
-	(*LogStatus)(nil),         // 5: cairn.v1.LogStatus
-	(*BatchRange)(nil),        // 6: cairn.v1.BatchRange
-	(*ConsensusStatus)(nil),   // 7: cairn.v1.ConsensusStatus
-	(*LedgerStatus)(nil),      // 8: cairn.v1.LedgerStatus
-	(*UnavailableChain)(nil),  // 9: cairn.v1.UnavailableChain
-	(*RestoreStatus)(nil),     // 10: cairn.v1.RestoreStatus
-	nil,                       // 11: cairn.v1.NodeStatus.WarningsByKindEntry
-	nil,                       // 12: cairn.v1.RestoreStatus.InvalidItemsEntry
-	(*Node)(nil),              // 13: cairn.v1.Node
-	(*Reservation)(nil),       // 14: cairn.v1.Reservation
+	(*CpuStatus)(nil),         // 3: cairn.v1.CpuStatus
+	(*PartitionStatus)(nil),   // 4: cairn.v1.PartitionStatus
+	(*TrafficStatus)(nil),     // 5: cairn.v1.TrafficStatus
+	(*LogStatus)(nil),         // 6: cairn.v1.LogStatus
+	(*BatchRange)(nil),        // 7: cairn.v1.BatchRange
+	(*ConsensusStatus)(nil),   // 8: cairn.v1.ConsensusStatus
+	(*LedgerStatus)(nil),      // 9: cairn.v1.LedgerStatus
+	(*UnavailableChain)(nil),  // 10: cairn.v1.UnavailableChain
+	(*RestoreStatus)(nil),     // 11: cairn.v1.RestoreStatus
+	(*TimingRecords)(nil),     // 12: cairn.v1.TimingRecords
+	(*BatchTiming)(nil),       // 13: cairn.v1.BatchTiming
+	(*HostCounters)(nil),      // 14: cairn.v1.HostCounters
+	nil,                       // 15: cairn.v1.NodeStatus.WarningsByKindEntry
+	nil,                       // 16: cairn.v1.RestoreStatus.InvalidItemsEntry
+	(*Node)(nil),              // 17: cairn.v1.Node
+	(*Reservation)(nil),       // 18: cairn.v1.Reservation
 }
 var file_cairn_v1_status_proto_depIdxs = []int32{
 	2,  // 0: cairn.v1.GetStatusResponse.status:type_name -> cairn.v1.NodeStatus
-	13, // 1: cairn.v1.NodeStatus.node:type_name -> cairn.v1.Node
-	3,  // 2: cairn.v1.NodeStatus.partitions:type_name -> cairn.v1.PartitionStatus
-	11, // 3: cairn.v1.NodeStatus.warnings_by_kind:type_name -> cairn.v1.NodeStatus.WarningsByKindEntry
-	14, // 4: cairn.v1.NodeStatus.reservations:type_name -> cairn.v1.Reservation
-	14, // 5: cairn.v1.NodeStatus.expired_reservations:type_name -> cairn.v1.Reservation
-	5,  // 6: cairn.v1.PartitionStatus.log:type_name -> cairn.v1.LogStatus
-	7,  // 7: cairn.v1.PartitionStatus.consensus:type_name -> cairn.v1.ConsensusStatus
-	8,  // 8: cairn.v1.PartitionStatus.ledger:type_name -> cairn.v1.LedgerStatus
-	10, // 9: cairn.v1.PartitionStatus.restore:type_name -> cairn.v1.RestoreStatus
-	4,  // 10: cairn.v1.PartitionStatus.traffic:type_name -> cairn.v1.TrafficStatus
-	6,  // 11: cairn.v1.LogStatus.intact_ranges:type_name -> cairn.v1.BatchRange
-	6,  // 12: cairn.v1.LogStatus.missing_ranges:type_name -> cairn.v1.BatchRange
-	6,  // 13: cairn.v1.LogStatus.confirmed_ranges:type_name -> cairn.v1.BatchRange
-	9,  // 14: cairn.v1.LedgerStatus.unavailable_chains:type_name -> cairn.v1.UnavailableChain
-	12, // 15: cairn.v1.RestoreStatus.invalid_items:type_name -> cairn.v1.RestoreStatus.InvalidItemsEntry
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	12, // 1: cairn.v1.GetStatusResponse.timing:type_name -> cairn.v1.TimingRecords
+	17, // 2: cairn.v1.NodeStatus.node:type_name -> cairn.v1.Node
+	4,  // 3: cairn.v1.NodeStatus.partitions:type_name -> cairn.v1.PartitionStatus
+	15, // 4: cairn.v1.NodeStatus.warnings_by_kind:type_name -> cairn.v1.NodeStatus.WarningsByKindEntry
+	18, // 5: cairn.v1.NodeStatus.reservations:type_name -> cairn.v1.Reservation
+	18, // 6: cairn.v1.NodeStatus.expired_reservations:type_name -> cairn.v1.Reservation
+	3,  // 7: cairn.v1.NodeStatus.cpu:type_name -> cairn.v1.CpuStatus
+	6,  // 8: cairn.v1.PartitionStatus.log:type_name -> cairn.v1.LogStatus
+	8,  // 9: cairn.v1.PartitionStatus.consensus:type_name -> cairn.v1.ConsensusStatus
+	9,  // 10: cairn.v1.PartitionStatus.ledger:type_name -> cairn.v1.LedgerStatus
+	11, // 11: cairn.v1.PartitionStatus.restore:type_name -> cairn.v1.RestoreStatus
+	5,  // 12: cairn.v1.PartitionStatus.traffic:type_name -> cairn.v1.TrafficStatus
+	7,  // 13: cairn.v1.LogStatus.intact_ranges:type_name -> cairn.v1.BatchRange
+	7,  // 14: cairn.v1.LogStatus.missing_ranges:type_name -> cairn.v1.BatchRange
+	7,  // 15: cairn.v1.LogStatus.confirmed_ranges:type_name -> cairn.v1.BatchRange
+	10, // 16: cairn.v1.LedgerStatus.unavailable_chains:type_name -> cairn.v1.UnavailableChain
+	16, // 17: cairn.v1.RestoreStatus.invalid_items:type_name -> cairn.v1.RestoreStatus.InvalidItemsEntry
+	13, // 18: cairn.v1.TimingRecords.batches:type_name -> cairn.v1.BatchTiming
+	14, // 19: cairn.v1.TimingRecords.host_counters:type_name -> cairn.v1.HostCounters
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_status_proto_init() }
@@ -1320,14 +1783,15 @@ func file_cairn_v1_status_proto_init() {
 	}
 	file_cairn_v1_maintenance_proto_init()
 	file_cairn_v1_network_proto_init()
-	file_cairn_v1_status_proto_msgTypes[5].OneofWrappers = []any{}
+	file_cairn_v1_status_proto_msgTypes[0].OneofWrappers = []any{}
+	file_cairn_v1_status_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_status_proto_rawDesc), len(file_cairn_v1_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
