@@ -188,7 +188,13 @@ func (c *Client) ConnectNode(node Node) cairnv1.CairnServiceClient {
 
 // GetNodeStatus returns what node reports about itself.
 func (c *Client) GetNodeStatus(ctx context.Context, node Node) (*cairnv1.NodeStatus, error) {
-	response, err := c.ConnectNode(node).GetStatus(ctx, &cairnv1.GetStatusRequest{})
+	response, err := c.QueryNodeStatus(ctx, node, &cairnv1.GetStatusRequest{})
+	return response.GetStatus(), err
+}
+
+// QueryNodeStatus is GetNodeStatus for a request that also asks for the node's timing records.
+func (c *Client) QueryNodeStatus(ctx context.Context, node Node, request *cairnv1.GetStatusRequest) (*cairnv1.GetStatusResponse, error) {
+	response, err := c.ConnectNode(node).GetStatus(ctx, request)
 	if err != nil {
 		return nil, cairnv1.ConvertError(err)
 	}
@@ -198,5 +204,5 @@ func (c *Client) GetNodeStatus(ctx context.Context, node Node) (*cairnv1.NodeSta
 	if actual := response.Status.Node.GetKey(); !node.Key.IsZero() && actual != node.Key.String() {
 		return nil, newProofError("node at %s has key %s, expected %v", node.Address, actual, node.Key)
 	}
-	return response.Status, nil
+	return response, nil
 }

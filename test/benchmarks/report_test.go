@@ -116,6 +116,10 @@ func TestAgedNetworkHasTheChannelsOfPastLoadAndServesFortyClients(t *testing.T) 
 	require.True(t, result.Valid, result.Violations)
 	require.GreaterOrEqual(t, result.Checked.Balances, spec.Chains)
 	require.Positive(t, min(result.Checked.Credits, result.Checked.RefusedForgeries))
+	steps := result.Trials[0].Breakdown
+	require.Len(t, steps.Hosts, spec.Validators)
+	require.Positive(t, min(steps.Batches.Count, steps.Payments.Count))
+	require.LessOrEqual(t, steps.Payments.Slowest.TotalMs, result.Trials[0].Load.Max*1.02)
 	connection, channelCount := network.NewClient(), 0
 	for sender := range uint64(spec.Chains) {
 		var queries []*cairnv1.ChannelQuery

@@ -27,6 +27,9 @@ func TestRejoinBenchmarkControlsADeployedNetwork(t *testing.T) {
 	require.Greater(t, wipe.DownloadedBytes, uint64(900_000))
 	require.Positive(t, wipe.PlainWriteSeconds)
 	require.Positive(t, wipe.PeakMemoryBytes)
+	require.Positive(t, wipe.Breakdown.Rejoin.LimitSeconds)
+	require.Equal(t, wipe.Seconds, wipe.Breakdown.Rejoin.Seconds)
+	require.Positive(t, wipe.Breakdown.Hosts[0].NodeSeconds+wipe.Breakdown.Hosts[0].IdleSeconds)
 	require.Len(t, wipe.Stages, 2)
 	for _, stages := range wipe.Stages {
 		require.Positive(t, min(stages.FenceSeconds, stages.DownloadSeconds))

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/corvane-pay/cairn/internal/lab/breakdown"
 	"github.com/corvane-pay/cairn/internal/lab/loadgen"
 )
 
@@ -62,8 +63,9 @@ type Trial struct {
 	// Violation says why the rate was not held. It is empty if it was.
 	Violation string `json:"violation,omitempty"`
 	// ValidatorCPU is the mean CPU time of one validator per payment, on a local network.
-	ValidatorCPU float64         `json:"validator_cpu_us_per_payment,omitempty"`
-	Load         *loadgen.Report `json:"load"`
+	ValidatorCPU float64           `json:"validator_cpu_us_per_payment,omitempty"`
+	Load         *loadgen.Report   `json:"load"`
+	Breakdown    *breakdown.Report `json:"breakdown"`
 }
 
 // MeasureCapacity finds the highest rate that the network holds for options.Duration
@@ -133,12 +135,15 @@ func (s *Session) runTrial(ctx context.Context, rate float64, duration time.Dura
 	if err != nil {
 		return Trial{}, err
 	}
+	s.collector.StartRecording(time.Now())
 	backlogError := stopAtBacklog(run, int64(rate*s.config.LatencyLimit.Seconds()*maxBacklogFactor)+1)
 	trial := Trial{Rate: rate, Load: run.Wait()}
+	endedAt := time.Now()
 	// A node that has stopped reports no CPU time.
 	cpuSeconds := max(s.measureValidatorCPU(ctx)-startCPU, 0)
 	// The next trial must not inherit a backlog.
 	err = s.waitUntilIdle(ctx)
+	trial.Breakdown = s.finishBreakdown(ctx, endedAt, nil)
 	violation := cmp.Or(backlogError, trial.Load.CheckFailures(), s.checkLatency(trial.Load), s.monitor.takeLapses(), err)
 	if violation != nil {
 		trial.Violation = violation.Error()

@@ -65,7 +65,7 @@ func (s *Session) startLoad(ctx context.Context, rate float64, duration time.Dur
 		return nil, err
 	}
 	s.loadTasks.Wait() // A profile of the previous load must not slow this one.
-	observer := &loadObserver{session: s, samplePeriod: int64(rate/creditSampleRate) + 1}
+	observer := &loadObserver{session: s, samplePeriod: int64(rate/creditSampleRate) + 1, tracePeriod: int64(rate/tracedPaymentRate) + 1}
 	observer.lateness.maxCount = int(rate * min(duration, latencyWindow).Seconds() * maxLateShare)
 	options := loadgen.Options{Wait: client.WaitCredited, History: s.history, ReadInterval: loadgen.DefaultReadInterval, Observer: observer}
 	run := loadgen.Start(ctx, s.target, workload, options)
@@ -101,10 +101,10 @@ func repeatUntilDone(done <-chan struct{}, interval time.Duration, action func()
 // loadObserver passes the attempts of one load to the session's checks.
 type loadObserver struct {
 	session *Session
-	// One in samplePeriod credits is verified.
-	samplePeriod int64
-	creditCount  atomic.Int64
-	lateness     latenessWindow
+	// One in samplePeriod credits is verified, and one in tracePeriod is traced.
+	samplePeriod, tracePeriod int64
+	creditCount               atomic.Int64
+	lateness                  latenessWindow
 }
 
 // ObserveSubmission implements loadgen.Observer.
@@ -121,7 +121,11 @@ func (o *loadObserver) ObserveResult(attempt *loadhistory.Payment) {
 		s.diagnosis.addFailed(attempt.Sender, attempt.Recipient)
 		return
 	}
-	if (o.creditCount.Add(1)-1)%o.samplePeriod == 0 {
+	creditIndex := o.creditCount.Add(1) - 1
+	if creditIndex%o.tracePeriod == 0 {
+		s.collector.AddPayment(attempt)
+	}
+	if creditIndex%o.samplePeriod == 0 {
 		s.credits.sampleCredit(s.taskContext, attempt)
 	}
 	if attempt.CompletedAt-attempt.ScheduledAt > s.config.LatencyLimit.Microseconds() {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/lab/breakdown"
 	"github.com/corvane-pay/cairn/internal/lab/loadgen"
 	"github.com/corvane-pay/cairn/internal/lab/loadhistory"
 	"github.com/corvane-pay/cairn/internal/lab/localnet"
@@ -63,6 +64,7 @@ type Session struct {
 
 	monitor   *monitor
 	diagnosis *diagnosis
+	collector *breakdown.Collector
 	// balances is nil until the measurement begins.
 	balances  balanceModel
 	credits   creditSampler
@@ -112,6 +114,7 @@ func (s *Session) openResources(ctx context.Context) (err error) {
 	defer cancel()
 	_ = s.target.OpenStreams(connectContext) // The load opens any remaining stream, and its latency then shows that.
 	partitionCount := s.directory.Genesis.PartitionCount
+	s.collector = breakdown.NewCollector(&s.directory.Genesis.Parameters, slices.Concat(s.listValidators()...))
 	s.monitor = newMonitor(slices.Concat(s.listValidators()...), partitionCount, baseLagLimit+s.config.LatencyLimit, s.fetchStatus)
 	s.diagnosis = newDiagnosis(s.monitor, s.controller, &s.directory.Genesis.Parameters)
 	s.credits.fetchPayment, s.credits.getClockLead = s.fetchProvenPayment, s.monitor.getClockLead

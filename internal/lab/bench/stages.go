@@ -12,6 +12,8 @@ type Stages struct {
 	Partition uint32 `json:"partition"`
 	// FenceSeconds ends when enough peers have answered to set the signing fence.
 	FenceSeconds float64 `json:"fence_seconds"`
+	// PivotSeconds ends when the node has chosen the savepoint to download. It is 0 without a download.
+	PivotSeconds float64 `json:"pivot_seconds"`
 	// DownloadSeconds ends when the pivot is durable. It is 0 without a download.
 	DownloadSeconds float64 `json:"download_seconds"`
 	// OpenSeconds ends when the ledger is open and its outboxes are rebuilt.
@@ -42,6 +44,7 @@ func (s *Stages) recordStatus(status *cairnv1.PartitionStatus, seconds float64) 
 	s.Partition = status.Partition
 	hasReplayed := phase == replica.PhaseFenced || phase == replica.PhaseReady
 	recordEnd(&s.FenceSeconds, status.GetConsensus().GetFence() != string(consensus.FenceQuerying))
+	recordEnd(&s.PivotSeconds, status.Restore.GetPivotBatchHeight() > 0 || status.Restore.GetTotalBytes() > 0)
 	recordEnd(&s.DownloadSeconds, status.Restore != nil && !status.Restore.Active)
 	if recordEnd(&s.OpenSeconds, hasReplayed || phase == replica.PhaseReplaying) {
 		s.openHeight = status.BatchHeight

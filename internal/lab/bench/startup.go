@@ -32,6 +32,7 @@ type startup struct {
 	// last one was ready and, on a validator, voting.
 	startedAt, restoredAt, readyAt         time.Time
 	downloadedBytes, rebuiltOutboxMessages uint64
+	invalidItems                           uint64
 	stages                                 []Stages
 }
 
@@ -79,10 +80,17 @@ func (s *Session) observeStartup(ctx context.Context, node netdir.Node, since ti
 	return fmt.Errorf("%w: %w", ctx.Err(), lastReason)
 }
 
+// fetchStatus also passes the node's timing records to the collector, so that they need no request of their own.
 func (s *Session) fetchStatus(ctx context.Context, node netdir.Node) (*cairnv1.NodeStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	return s.client.GetNodeStatus(ctx, netclient.ConvertNode(node))
+	request, requestedAt := s.collector.NewRequest(node), time.Now()
+	response, err := s.client.QueryNodeStatus(ctx, netclient.ConvertNode(node), request)
+	if err != nil {
+		return nil, err
+	}
+	s.collector.AddResponse(node, request, response, requestedAt, time.Now())
+	return response.Status, nil
 }
 
 var errPartitionStopped = errors.New("has stopped")
@@ -91,6 +99,7 @@ var errPartitionStopped = errors.New("has stopped")
 func (o *startup) recordStatus(status *cairnv1.NodeStatus, isArchive bool, now time.Time) error {
 	isRestored := len(status.Partitions) > 0
 	o.downloadedBytes, o.rebuiltOutboxMessages = 0, 0
+	o.invalidItems = 0
 	if len(o.stages) != len(status.Partitions) {
 		o.stages = make([]Stages, len(status.Partitions))
 	}
@@ -98,6 +107,9 @@ func (o *startup) recordStatus(status *cairnv1.NodeStatus, isArchive bool, now t
 		o.stages[index].recordStatus(partition, now.Sub(o.startedAt).Seconds())
 		o.downloadedBytes += partition.GetRestore().GetDownloadedBytes()
 		o.rebuiltOutboxMessages += partition.GetLedger().GetRebuiltOutboxMessages()
+		for _, count := range partition.GetRestore().GetInvalidItems() {
+			o.invalidItems += count
+		}
 		phase := replica.Phase(partition.Phase)
 		isRestored = isRestored && phase != replica.PhaseStarting && phase != replica.PhaseRestoring
 	}

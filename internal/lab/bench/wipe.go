@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/corvane-pay/cairn/internal/async"
+	"github.com/corvane-pay/cairn/internal/lab/breakdown"
 	"github.com/corvane-pay/cairn/internal/lab/loadgen"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
 )
@@ -41,6 +42,8 @@ type Wipe struct {
 	NodeSeconds []float64 `json:"node_seconds"`
 	// Stages has the timeline of each partition of the slowest node.
 	Stages []Stages `json:"stages"`
+	// Breakdown covers the time from the kill until the last node was ready.
+	Breakdown *breakdown.Report `json:"breakdown"`
 
 	// PeakMemoryBytes is the highest resident size of a wiped node, and CPUSeconds
 	// their mean CPU time. Both are absent if the operator wipes the nodes.
@@ -72,14 +75,18 @@ func (s *Session) measureWipe(ctx context.Context, run *loadgen.Run, options Rej
 	defer cancel()
 	joiners := s.listJoiners(options)
 	wipe := Wipe{HistoryPayments: run.GetProgress().Sent, bytesByAddress: map[string]uint64{}}
+	s.collector.StartRecording(time.Now())
 	startups, err := s.restartNodes(ctx, joiners, options.KeepData)
 	if err != nil {
 		return wipe, err
 	}
+	readyAt := time.Now()
+	var described []breakdown.Joiner
 	for index, node := range startups {
 		if node.downloadedBytes == 0 && !options.KeepData {
 			return wipe, fmt.Errorf("%s became ready without a download, so its data directory was not empty", joiners[index].Name)
 		}
+		described = append(described, node.describeJoiner(joiners[index]))
 		wipe.startedAt = selectLatest(wipe.startedAt, node.startedAt)
 		seconds := node.readyAt.Sub(node.startedAt).Seconds()
 		wipe.NodeSeconds = append(wipe.NodeSeconds, seconds)
@@ -99,6 +106,8 @@ func (s *Session) measureWipe(ctx context.Context, run *loadgen.Run, options Rej
 	recordReads.Go(func() error { return s.records.readSamples(ctx, joiners, s.listValidators()[0]) })
 	err = s.waitUntilDrained(ctx, run)
 	wipe.DrainedSeconds = time.Since(wipe.startedAt).Seconds()
+	async.Sleep(ctx, min(s.config.LatencyLimit, time.Second)) // The last payments of the rejoin may still be pending.
+	wipe.Breakdown = s.finishBreakdown(ctx, readyAt, described)
 	return wipe, errors.Join(err, recordReads.Wait())
 }
 
@@ -185,13 +194,17 @@ func (s *Session) runWhileStopped(ctx context.Context, nodes []netdir.Node, acti
 func (s *Session) measurePlainCopy(ctx context.Context, wipe *Wipe, options RejoinOptions) error {
 	ctx, cancel := context.WithTimeout(ctx, s.config.Timeout)
 	defer cancel()
-	times, err := collectFromNodes(ctx, s.listJoiners(options), func(ctx context.Context, node netdir.Node) (time.Duration, error) {
+	joiners := s.listJoiners(options)
+	times, err := collectFromNodes(ctx, joiners, func(ctx context.Context, node netdir.Node) (time.Duration, error) {
 		return s.controller.MeasurePlainCopy(ctx, node, int64(wipe.bytesByAddress[node.APIAddress]))
 	})
 	if err != nil {
 		return fmt.Errorf("plain copy: %w", err)
 	}
 	wipe.PlainWriteSeconds = slices.Max(times).Seconds()
+	for index, node := range joiners {
+		wipe.Breakdown.Rejoin.LowerLimit(float64(wipe.bytesByAddress[node.APIAddress])/times[index].Seconds(), "the fastest plain copy")
+	}
 	s.printStep("Copied %.0f MB in %.2f s", float64(wipe.DownloadedBytes)/1e6, wipe.PlainWriteSeconds)
 	return nil
 }

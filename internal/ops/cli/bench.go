@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -79,6 +80,9 @@ func (result *rejoinResult) listLoads() []*loadgen.Report {
 }
 
 func (result *rejoinResult) writeFigures(output io.Writer) {
+	if index := slices.IndexFunc(result.Wipes, func(wipe bench.Wipe) bool { return wipe.Seconds == result.Seconds }); index >= 0 {
+		result.Wipes[index].Breakdown.WriteTables(output)
+	}
 	for _, wipe := range result.Wipes {
 		fmt.Fprintf(output, "rejoin\t%.2f s, after %d payments\n", wipe.Seconds, wipe.HistoryPayments)
 		fmt.Fprintf(output, "  download\t%.2f s, %.0f MB, %d outbox messages rebuilt\n", wipe.RestoreSeconds, float64(wipe.DownloadedBytes)/1e6, wipe.RebuiltOutboxMessages)
@@ -146,6 +150,9 @@ func (result *capacityResult) listLoads() (loads []*loadgen.Report) {
 }
 
 func (result *capacityResult) writeFigures(output io.Writer) {
+	if count := len(result.Trials); count > 0 {
+		result.Trials[count-1].Breakdown.WriteTables(output)
+	}
 	fmt.Fprintf(output, "capacity\t%.0f payments/s\n", result.PaymentsPerSecond)
 	if result.PerCore > 0 {
 		fmt.Fprintf(output, "per core\t%.0f payments/s\n", result.PerCore)
