@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/storage/historystore"
@@ -166,7 +167,10 @@ func (n *Node) newCutSource(ctx context.Context, reader *historystore.Reader, la
 		if errors.Is(err, historystore.ErrNotStored) {
 			err = fmt.Errorf("%w: %w", protocol.ErrBatchPruned, err)
 		}
-		return batch, err
+		if err != nil {
+			return nil, err
+		}
+		return engine.UnwrapBatch(batch)
 	}}
 }
 
@@ -224,10 +228,8 @@ func (n *Node) planPartitionRecovery(
 			break
 		}
 		parent = &batch.Certificate.Header
-		for _, block := range batch.Body.Blocks {
-			if count := len(block.Operations); count > 0 {
-				result.LastOperation = &RecoveredOperation{block.Chain, block.Operations[count-1].Operation.ID, parent.Timestamp.Time()}
-			}
+		for operation := range batch.Body.IterateOperations {
+			result.LastOperation = &RecoveredOperation{operation.Chain, operation.ID, parent.Timestamp.Time()}
 		}
 	}
 	if parent == nil || parent.Height == 0 {

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	v3 "github.com/corvane-pay/cairn/internal/engine/v3"
 	"github.com/corvane-pay/cairn/internal/ledger"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -44,13 +45,13 @@ func executeIdleHistory(t *testing.T, node *Node, id protocol.PartitionID, inter
 	target := &importTarget{log: createEmptyLog(t)}
 	for _, interval := range intervals {
 		timestamp := node.Genesis.Timestamp.Add(time.Duration(interval) * node.Genesis.CheckpointInterval)
-		execution, err := replay.ledger.Build(ledger.Input{Timestamp: timestamp, Epoch: node.Verifier.LatestEpoch()})
+		execution, err := replay.ledger.(*v3.Executor).Ledger.Build(ledger.Input{Timestamp: timestamp, Epoch: node.Verifier.LatestEpoch()})
 		require.NoError(t, err)
 		batch := committee.CertifyBatch(protocol.Header{
 			Partition: id, Height: replay.BatchHeight + 1, Parent: replay.HeaderHash, Timestamp: timestamp,
 			ManifestRoot: execution.ManifestRoot, ReplayFrom: execution.ReplayFrom,
 		}, execution.Body)
-		require.NoError(t, replay.executeBatch(batch))
+		require.NoError(t, replay.executeBatch(v3.WrapBatch(batch)))
 		require.NoError(t, target.appendBatch(codec.Encode(batch.Certificate), batch.Summary.Encoded))
 		require.NoError(t, target.flushEntries())
 	}

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/corvane-pay/cairn/internal/ledger"
-	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/engine"
+	"github.com/corvane-pay/cairn/internal/engine/versions"
 	"github.com/corvane-pay/cairn/internal/ledger/genesis"
 	"github.com/corvane-pay/cairn/internal/node/eventloop"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -28,7 +28,7 @@ type partitionReplay struct {
 	// verifier learns the committee changes after the start from the batches.
 	verifier  *protocol.Verifier
 	scheduler *eventloop.Scheduler
-	ledger    *ledger.Ledger
+	ledger    engine.Executor
 	parent    *protocol.Header
 }
 
@@ -57,16 +57,14 @@ func (n *Node) startReplay(ctx context.Context, p *period, scratch *storage.Stor
 		return nil, err
 	}
 	r.readBatch = p.partition.newBatchReader(ctx, r.verifier)
-	r.ledger, err = ledger.Open(ledger.Config{
-		Options: ledger.DefaultOptions(), Network: r.verifier.Network(), Verifier: r.verifier, Partition: partition,
-		Loop: r.scheduler.NewLoop(), Store: r.store, Logger: slog.Default(),
-		ReadBatch: func(height protocol.BatchHeight) (*protocol.CertifiedBatch, error) {
+	loop := r.scheduler.NewLoop()
+	r.ledger, err = versions.NewEngine(versions.Config{
+		Partition: partition, Verifier: r.verifier, Loop: loop, StoreLoop: loop, Store: r.store,
+		Logger: slog.Default(), Options: new(versions.DefaultOptions()),
+		ReadBatch: func(height protocol.BatchHeight) (*engine.Batch, error) {
 			return readVerifiedBatch(r.verifier, r.readBatch, height, nil)
 		},
-		FetchSnapshot: func(_ protocol.ChainID, _ protocol.ManifestEntry, _ *protocol.ManifestEntry, done func(error)) {
-			done(storage.ErrNotFound)
-		},
-	}, savepoint)
+	}).Open(engine.ExecutorConfig{})
 	if err != nil {
 		return nil, err
 	}
@@ -100,12 +98,12 @@ func (r *partitionReplay) replayTail() error {
 				return fmt.Errorf("batch %d: %w", tail.NextHeight(), err)
 			}
 			previous = &batch.Certificate.Header
-			if _, err := tail.AddBatch(previous, batch.Summary.Encoded); err != nil {
+			if _, err := tail.AddBatch(previous, batch.Body.Encoded()); err != nil {
 				return err
 			}
 		}
 		err := errors.New("the replay did not finish")
-		r.ledger.ReplayTail(tail, func(result error) { err = result })
+		tail.Replay(func(result error) { err = result })
 		r.scheduler.RunFor(saveDuration)
 		if err != nil {
 			return fmt.Errorf("replay to batch %d: %w", r.parent.Height, err)
@@ -126,9 +124,9 @@ func (r *partitionReplay) applyNextBatch(end time.Time) (hasApplied bool, err er
 	return true, r.executeBatch(batch)
 }
 
-func (r *partitionReplay) executeBatch(batch *protocol.CertifiedBatch) error {
+func (r *partitionReplay) executeBatch(batch *engine.Batch) error {
 	header := &batch.Certificate.Header
-	execution, err := r.ledger.Execute(header, batch.Body, batch.Summary)
+	execution, err := r.ledger.Execute(header, batch.Body)
 	if err != nil {
 		return err
 	}
@@ -136,17 +134,18 @@ func (r *partitionReplay) executeBatch(batch *protocol.CertifiedBatch) error {
 	if unavailable := r.ledger.ListUnavailable(); len(unavailable) > 0 {
 		return fmt.Errorf("chain %d was not executed: %w", unavailable[0].Chain, unavailable[0].Cause)
 	}
-	if err := cmp.Or(r.verifySignatures(header.Epoch, execution.Authorizations), r.ledger.Commit(execution, batch.Certificate)); err != nil {
+	if err := cmp.Or(r.verifySignatures(header.Epoch, execution.Authorizations()), r.ledger.Commit(execution, batch.Certificate)); err != nil {
 		return err
 	}
-	if change := batch.Body.EpochChange; change != nil {
+	if change := batch.Body.FindEpochChange(); change != nil {
 		if err := addEpochChange(r.verifier, change); err != nil {
 			return err
 		}
 	}
 	r.parent, r.BatchHeight, r.HeaderHash, r.Time = header, header.Height, header.ComputeHash(), header.Timestamp.Time()
-	r.BlockCount += len(batch.Body.Blocks) + len(batch.Body.Checkpoints)
-	r.OperationCount += len(execution.Authorizations)
+	counts := batch.Body.CountItems()
+	r.BlockCount += counts.Blocks + counts.Checkpoints
+	r.OperationCount += counts.Operations
 	return r.saveState()
 }
 
@@ -156,12 +155,12 @@ func (r *partitionReplay) saveState() error {
 	if err := r.ledger.Err(); err != nil || len(r.store.ListSavepoints()) == 1 {
 		return err
 	}
-	return r.store.CollectGarbage(r.ledger.Status().SavepointHeight)
+	return r.ledger.CollectGarbage(r.ledger.Status().SavepointHeight)
 }
 
 // verifySignatures skips committee changes, which addEpochChange verifies.
-func (r *partitionReplay) verifySignatures(epoch protocol.Epoch, requests []chain.Request) error {
-	requests = slices.DeleteFunc(slices.Clone(requests), func(request chain.Request) bool {
+func (r *partitionReplay) verifySignatures(epoch protocol.Epoch, requests []engine.Request) error {
+	requests = slices.DeleteFunc(slices.Clone(requests), func(request engine.Request) bool {
 		return request.Operation.Kind == protocol.OperationChangeCommittee
 	})
 	checks := make([]protocol.SignatureCheck, len(requests))

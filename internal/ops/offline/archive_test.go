@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	v3 "github.com/corvane-pay/cairn/internal/engine/v3"
 	"github.com/corvane-pay/cairn/internal/ledger"
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
@@ -29,7 +30,7 @@ func buildFirstBatch(t *testing.T, node *Node, hasUnsignedTransfer bool) (protoc
 		}
 		input.Operations = []chain.Request{{Operation: operation, Digest: operation.ComputeDigest(network.ID), Key: sender.State().Owner}}
 	}
-	execution, err := replay.ledger.Build(input)
+	execution, err := replay.ledger.(*v3.Executor).Ledger.Build(input)
 	require.NoError(t, err)
 	return protocol.Header{
 		Partition: replay.Partition, Height: 1, Parent: replay.parent.ComputeHash(), Timestamp: input.Timestamp,

@@ -15,6 +15,8 @@ import (
 
 	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/clientlib/apitls"
+	"github.com/corvane-pay/cairn/internal/engine"
+	"github.com/corvane-pay/cairn/internal/engine/versions"
 	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/ops/netclient"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
@@ -146,7 +148,7 @@ type batchReader func(protocol.BatchHeight) (certificate, body []byte, err error
 // cannot be checked: only a later batch authenticates such a header.
 func readVerifiedBatch(
 	verifier *protocol.Verifier, readBatch batchReader, height protocol.BatchHeight, parent *protocol.Header,
-) (*protocol.CertifiedBatch, error) {
+) (*engine.Batch, error) {
 	encodedCertificate, encodedBody, err := readBatch(height)
 	if err != nil {
 		return nil, err
@@ -167,7 +169,7 @@ func readVerifiedBatch(
 			return nil, err
 		}
 	}
-	return protocol.DecodeCertifiedBatch(verifier.Network(), header.Partition, certificate, encodedBody)
+	return versions.DecodeBatch(verifier.Network(), header.Partition, certificate, encodedBody)
 }
 
 // checkParent checks that header extends parent, unless that is nil.
