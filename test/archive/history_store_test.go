@@ -236,6 +236,8 @@ func TestExistingArchiveMigratesAndItsReplacementBackfills(t *testing.T) {
 	n.waitUntilPruned()
 	require.NoError(t, n.Terminate(n.NewContext(), archive))
 	directory := harness.CreateDirectory(t)
+	_, stderr, exitCode := harness.RunCommand(t.Context(), "archive", "init-store", "file://"+directory)
+	require.Zero(t, exitCode, stderr)
 	n.updateConfig(archive[0], func(node *config.Node) { node.History.StoreURLs = []string{"file://" + directory} })
 	require.NoError(t, n.Start(n.NewContext(), archive))
 	n.WaitUntilReady(archive)

@@ -18,6 +18,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
+	"github.com/corvane-pay/cairn/internal/storage/historystore"
 )
 
 const (
@@ -96,6 +97,9 @@ func Create(directory string, options Options) (*Network, error) {
 }
 
 func writeNetwork(directory string, options Options) error {
+	if err := historystore.CreateTestDirectories(options.Spec.Config.History.StoreURLs...); err != nil {
+		return err
+	}
 	addresses, err := ReserveAddresses(directory, options.Spec.CountNodes())
 	if err != nil {
 		return err

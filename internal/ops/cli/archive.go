@@ -15,12 +15,36 @@ import (
 	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/ops/offline"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/storage/historystore"
 )
 
 const replayProgressInterval = 2 * time.Second
 
 func newArchiveCommand() *cobra.Command {
-	return newCommandGroup("archive", "Check an archive, or rebuild a network from its history store", newArchiveVerifyCommand(), newArchiveRecoverCommand())
+	return newCommandGroup("archive", "Initialize a history store, check an archive, or rebuild a network from its store",
+		newArchiveInitStoreCommand(), newArchiveVerifyCommand(), newArchiveRecoverCommand())
+}
+
+func newArchiveInitStoreCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "init-store URL",
+		Short: "Make a directory a history store",
+		Long: "Make an existing directory a history store. Archives write to no other directory, so that a mount point whose file system\n" +
+			"is missing never counts as a copy. Run it once, while that file system is mounted, and never from a start script.",
+		Example: "  cairn archive init-store file:///mnt/history",
+		Args:    cobra.ExactArgs(1),
+	}
+	addJSONFlag(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		address := arguments[0]
+		if err := historystore.InitializeDirectory(command.Context(), address); err != nil {
+			return err
+		}
+		return printResult(command, map[string]any{"url": address}, func(output io.Writer) {
+			fmt.Fprintf(output, "%s is a history store.\n", address)
+		})
+	}
+	return command
 }
 
 // newProgressPrinter returns a function that prints, at intervals, how many items are done and how long the rest takes.

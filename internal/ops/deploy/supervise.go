@@ -19,6 +19,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
 	"github.com/corvane-pay/cairn/internal/node/config"
+	"github.com/corvane-pay/cairn/internal/storage/historystore"
 )
 
 // The files that Supervise adds to a node's directory.
@@ -60,6 +61,9 @@ func Supervise(ctx context.Context, executable, directory, host string, logger *
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	if controller != nil {
+		if err := createTestStores(processes); err != nil {
+			return err
+		}
 		server, err := newControlServer(controller, strings.ToLower(host), processes)
 		if err != nil {
 			return err
@@ -70,6 +74,20 @@ func Supervise(ctx context.Context, executable, directory, host string, logger *
 		group.Go(func() error { return process.superviseNode(ctx) })
 	}
 	return group.Wait()
+}
+
+// createTestStores creates the directory stores of a test network's archives on this host.
+func createTestStores(processes map[string]*nodeProcess) error {
+	for _, process := range processes {
+		configuration, err := config.LoadNode(filepath.Join(process.directory, testnet.ConfigFile))
+		if err == nil && configuration.Archive {
+			err = historystore.CreateTestDirectories(configuration.History.StoreURLs...)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // nodeProcess is one supervised node.

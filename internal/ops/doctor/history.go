@@ -23,7 +23,7 @@ func (r *Report) checkHistoryStores(ctx context.Context, history config.History,
 	}
 	switch {
 	case err != nil:
-		r.addProblem("history", LevelError, err, "correct history.store_urls, or give this shell the node's S3 credentials")
+		r.addProblem("history", LevelError, err, "mount or initialize the store, correct history.store_urls, or give this shell the node's S3 credentials")
 	case len(stores) == 1 && history.CacheSize > 0:
 		r.addProblem("history", LevelWarning, errors.New("history.cache_size would leave history with only one other copy"),
 			"add a second store to history.store_urls, or set history.cache_size = 0")

@@ -12,6 +12,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
+	"github.com/corvane-pay/cairn/internal/storage/historystore"
 )
 
 func TestHistoryCheckRequiresTwoArchivesForEachPartition(t *testing.T) {
@@ -39,6 +40,7 @@ func TestHistoryCheckRequiresTwoArchivesForEachPartition(t *testing.T) {
 func TestHistoryStoreCheckNamesAnUnusableOrSingleStore(t *testing.T) {
 	first, second, file := "file://"+t.TempDir(), "file://"+t.TempDir(), filepath.Join(t.TempDir(), "file")
 	require.NoError(t, os.WriteFile(file, nil, 0o600))
+	require.NoError(t, historystore.CreateTestDirectories(first, second))
 	for expected, test := range map[string]struct {
 		addresses []string
 		level     Level
@@ -46,6 +48,7 @@ func TestHistoryStoreCheckNamesAnUnusableOrSingleStore(t *testing.T) {
 		"2 history stores answer": {[]string{first, second}, LevelOK},
 		"only one other copy":     {[]string{first}, LevelWarning},
 		"not a directory":         {[]string{first, "file://" + file}, LevelError},
+		"archive init-store":      {[]string{first, "file://" + t.TempDir()}, LevelError},
 		"expected file:///":       {[]string{"history"}, LevelError},
 	} {
 		report := &Report{}

@@ -35,7 +35,6 @@ type markedBucket struct {
 	store *Store
 	// recordDirectories are the local directories for the marker record, in order of preference.
 	recordDirectories []string
-	mounts            mountTables
 
 	// createMutex is held during the I/O of createMarker, and mutex never during I/O on the store.
 	createMutex, mutex sync.Mutex
@@ -48,7 +47,7 @@ type markedBucket struct {
 // BindIdentity makes s refuse a location other than the one to which it first wrote. It keeps its record in the first
 // of recordDirectories that is writable. It does no I/O, and must precede every other use of s.
 func (s *Store) BindIdentity(recordDirectories ...string) {
-	s.bucket = &markedBucket{bucket: s.bucket, store: s, recordDirectories: recordDirectories, mounts: systemMountTables}
+	s.bucket = &markedBucket{bucket: s.bucket, store: s, recordDirectories: recordDirectories}
 }
 
 func (b *markedBucket) formatRecordName() string {
@@ -121,10 +120,9 @@ func (b *markedBucket) createMarker(ctx context.Context) (string, error) {
 }
 
 // checkMarker returns an error if the bucket is a directory that lacks the recorded marker or,
-// before its first use, its configured mount. The error never wraps fs.ErrNotExist.
+// before its first use, has not been initialized. The error never wraps fs.ErrNotExist.
 func (b *markedBucket) checkMarker(ctx context.Context) error {
-	directory, isDirectory := b.bucket.(directoryBucket)
-	if !isDirectory {
+	if !b.isDirectory() {
 		return nil
 	}
 	marker, recordPath, err := b.loadRecord()
@@ -132,11 +130,11 @@ func (b *markedBucket) checkMarker(ctx context.Context) error {
 		return err
 	}
 	if marker == "" {
-		return b.mounts.checkMounted(string(directory))
+		return b.checkInitialized(ctx)
 	}
 	if _, err = b.bucket.readRange(ctx, b.getMarkerKey(marker), 0, 0); errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("the directory lacks %s, so it is not the store that this archive has used: mount that store; "+
-			"if it was replaced, delete %s and restart the archive", path.Join(markersDirectory, marker), recordPath)
+			"if it was replaced, run \"cairn archive init-store\", delete %s and restart the archive", path.Join(markersDirectory, marker), recordPath)
 	}
 	return err
 }

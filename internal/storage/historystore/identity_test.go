@@ -1,7 +1,6 @@
 package historystore
 
 import (
-	"fmt"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -12,10 +11,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
 	"github.com/corvane-pay/cairn/internal/storage"
 	"github.com/corvane-pay/cairn/test/s3server"
 )
+
+// createStore returns the URL of directory, which it creates and initializes.
+func createStore(t *testing.T, directory string) string {
+	address := "file://" + directory
+	require.NoError(t, CreateTestDirectories(address))
+	return address
+}
 
 // startBoundPartition starts an archive that keeps as few batches as it may, and its marker records in recordDirectory.
 func (h *testHistory) startBoundPartition(log *storage.Log, recordDirectory string, addresses ...string) *Partition {
@@ -38,7 +43,7 @@ func (h *testHistory) startBoundPartitionWithCache(log *storage.Log, recordDirec
 func TestDirectoryWithoutItsMountIsNoStore(t *testing.T) {
 	t.Parallel()
 	h, records, mountPoint := newTestHistory(t, 0, 6), t.TempDir(), filepath.Join(t.TempDir(), "mount")
-	log, addresses := h.createLog(1), []string{"file://" + mountPoint, "file://" + t.TempDir()}
+	log, addresses := h.createLog(1), []string{createStore(t, mountPoint), createStore(t, t.TempDir())}
 	p := h.startBoundPartition(log, records, addresses...)
 	h.waitUntil(func() bool { return p.GetReleasedHeight() == 5 })
 	require.NoError(t, os.Rename(mountPoint, mountPoint+".volume"))
@@ -59,6 +64,7 @@ func TestDirectoryWithoutItsMountIsNoStore(t *testing.T) {
 	// The operator accepts an empty replacement.
 	require.NoError(t, os.RemoveAll(mountPoint))
 	require.NoError(t, os.RemoveAll(records))
+	createStore(t, mountPoint)
 	h.waitUntilConfirmed(h.startBoundPartition(log, records, addresses...))
 	h.requireStoredBatches(addresses[0])
 }
@@ -66,7 +72,7 @@ func TestDirectoryWithoutItsMountIsNoStore(t *testing.T) {
 func TestPartOfADirectoryWithoutItsMountIsNotReportedAsAbsent(t *testing.T) {
 	t.Parallel()
 	h, mountPoint := newTestHistory(t, 0, 6), filepath.Join(t.TempDir(), "mount")
-	store := h.openStores("file://" + mountPoint)[0]
+	store := h.openStores(createStore(t, mountPoint))[0]
 	store.BindIdentity(t.TempDir())
 	_, err := store.createMarker(t.Context())
 	require.NoError(t, err)
@@ -84,9 +90,9 @@ func TestLogIsACacheOnlyWithDistinctStores(t *testing.T) {
 	directory, link, server := t.TempDir(), filepath.Join(t.TempDir(), "link"), s3server.Start(t)
 	require.NoError(t, os.Symlink(directory, link))
 	for name, addresses := range map[string][]string{
-		"one store":                 {"file://" + t.TempDir()},
-		"two URLs of one directory": {"file://" + directory, "file://" + link},
-		"a trailing slash":          {"file://" + directory + "/nested", "file://" + directory + "/nested/"},
+		"one store":                 {createStore(t, t.TempDir())},
+		"two URLs of one directory": {createStore(t, directory), "file://" + link},
+		"a trailing slash":          {createStore(t, directory+"/nested"), "file://" + directory + "/nested/"},
 		"two URLs of one bucket":    {server.URL, server.URL + "&"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -104,7 +110,7 @@ func TestLogIsACacheOnlyWithDistinctStores(t *testing.T) {
 func TestCopyOfAStoreIsADistinctStore(t *testing.T) {
 	t.Parallel()
 	h, records, source, target := newTestHistory(t, 0, 11), t.TempDir(), t.TempDir(), t.TempDir()
-	p := h.startBoundPartition(h.createLog(1), records, "file://"+source)
+	p := h.startBoundPartition(h.createLog(1), records, createStore(t, source))
 	h.waitUntil(func() bool { return p.GetConfirmedHeight() == 10 })
 	p.Stop()
 	require.NoError(t, os.CopyFS(target, os.DirFS(source)))
@@ -116,7 +122,7 @@ func TestStoreRestoredFromItsCopyIsADistinctStore(t *testing.T) {
 	t.Parallel()
 	h, records, directories := newTestHistory(t, 0, 0), t.TempDir(), []string{t.TempDir(), t.TempDir()}
 	for _, source := range []int{0, 1, 0} {
-		stores := h.openStores("file://"+directories[0], "file://"+directories[1])
+		stores := h.openStores(createStore(t, directories[0]), createStore(t, directories[1]))
 		for _, store := range stores {
 			store.BindIdentity(records)
 		}
@@ -149,7 +155,7 @@ func TestRespelledDirectoryKeepsItsMarker(t *testing.T) {
 	t.Parallel()
 	h, records, mountPoint := newTestHistory(t, 0, 6), t.TempDir(), filepath.Join(t.TempDir(), "mount")
 	log := h.createLog(1)
-	p := h.startBoundPartition(log, records, "file://"+mountPoint)
+	p := h.startBoundPartition(log, records, createStore(t, mountPoint))
 	h.waitUntilConfirmed(p)
 	p.Stop()
 	require.NoError(t, os.Rename(mountPoint, mountPoint+".volume"))
@@ -164,7 +170,7 @@ func TestArchiveThatHasUploadedNothingRecognizesItsStore(t *testing.T) {
 	h, records, mountPoint := newTestHistory(t, 0, 6), t.TempDir(), filepath.Join(t.TempDir(), "mount")
 	log := h.createLog(1)
 	for _, directory := range []string{t.TempDir(), records} { // The first archive uploads everything.
-		p := h.startBoundPartition(log, directory, "file://"+mountPoint)
+		p := h.startBoundPartition(log, directory, createStore(t, mountPoint))
 		h.waitUntilConfirmed(p)
 		p.Stop()
 	}
@@ -175,45 +181,49 @@ func TestArchiveThatHasUploadedNothingRecognizesItsStore(t *testing.T) {
 	require.ErrorContains(t, p.Err(), "is not the store that this archive has used")
 }
 
-func TestFirstUseOfADirectoryNeedsItsConfiguredMount(t *testing.T) {
+func TestOnlyAnExistingDirectoryIsInitialized(t *testing.T) {
 	t.Parallel()
-	for name, format := range map[string]string{"fstab": "# comment\nserver:/history %s nfs defaults 0 0\n", "history.mount": "[Mount]\nWhere=%s\n"} {
-		tables, mountPoint := t.TempDir(), resolvePath(t.TempDir())
-		require.NoError(t, os.WriteFile(filepath.Join(tables, name), fmt.Appendf(nil, format, mountPoint), 0o600))
-		mounts := mountTables{filepath.Join(tables, "fstab"), filepath.Join(tables, "*.mount"), filepath.Join(tables, "mounts")}
-		require.NoError(t, os.WriteFile(mounts.mountedPath, []byte("/dev/vda / ext4 rw 0 0\n"), 0o600))
-		require.NoError(t, mounts.checkMounted(mountPoint+"-other"))
-		stores, err := OpenStores([]string{"file://" + mountPoint + "/history"}, protocoltest.NewCommittee(4, 1).NewVerifier(t))
-		require.NoError(t, err)
-		store := stores[0]
-		store.BindIdentity(t.TempDir())
-		store.bucket.(*markedBucket).mounts = mounts
-
-		require.ErrorContains(t, store.CheckAccess(t.Context(), time.Minute), "is not mounted")
-		require.ErrorContains(t, store.writeObject(t.Context(), "object", nil), "is not mounted")
-		require.NoDirExists(t, mountPoint+"/history")
-		require.NoError(t, os.WriteFile(mounts.mountedPath, fmt.Appendf(nil, "server:/history %s nfs rw 0 0\n", mountPoint), 0o600))
-		require.NoError(t, store.writeObject(t.Context(), "object", nil))
-	}
+	absent := filepath.Join(t.TempDir(), "history")
+	require.ErrorContains(t, InitializeDirectory(t.Context(), "file://"+absent), "mount the store's file system")
+	require.NoDirExists(t, absent)
+	require.ErrorContains(t, InitializeDirectory(t.Context(), "s3://history?region=us-east-1"), "needs no initialization")
 }
 
 func TestBatchesOfOneStoreAreCopiedWhileTheOtherIsDown(t *testing.T) {
 	t.Parallel()
 	h, brokenPath := newTestHistory(t, 0, 6), filepath.Join(t.TempDir(), "file")
 	require.NoError(t, os.WriteFile(brokenPath, nil, 0o600))
-	p := h.startBoundPartition(h.createLog(1), t.TempDir(), "file://"+brokenPath, "file://"+t.TempDir())
+	p := h.startBoundPartition(h.createLog(1), t.TempDir(), "file://"+brokenPath, createStore(t, t.TempDir()))
 	h.waitUntil(func() bool { return p.ListCopiedRanges().Contains(5) })
 	require.Empty(t, p.ListConfirmedRanges())
 	require.Zero(t, p.GetReleasedHeight())
 }
 
-// It is expected to fail, and passes while the bug shows. See journal/bug-unlisted-mount-counts-as-store.md.
-func TestKnownBugEmptyMountPointCountsAsACopyAtItsFirstUse(t *testing.T) {
+func TestEmptyMountPointIsNoCopyUntilItIsInitialized(t *testing.T) {
 	t.Parallel()
-	h, mountPoint := newTestHistory(t, 0, 6), t.TempDir() // No table lists it, and the store's file system is not mounted on it.
+	h, mountPoint := newTestHistory(t, 0, 6), t.TempDir()
 	p := h.startBoundPartition(h.createLog(1), t.TempDir(), "file://"+mountPoint)
-
 	h.waitUntil(func() bool { return p.ListCopiedRanges().Contains(5) || p.Err() != nil })
+	require.ErrorContains(t, p.Err(), "cairn archive init-store")
+	require.Empty(t, p.ListCopiedRanges())
+	entries, err := os.ReadDir(mountPoint)
+	require.NoError(t, err)
+	require.Empty(t, entries)
 
-	require.True(t, p.ListCopiedRanges().Contains(5), "the bug is fixed: require that the directory counts as no copy")
+	require.NoError(t, InitializeDirectory(t.Context(), "file://"+mountPoint))
+	h.waitUntilConfirmed(p)
+}
+
+// Releases before the explicit initialization wrote only the network's objects, with or without a marker.
+func TestDirectoryWithObjectsOfTheNetworkNeedsNoInitialization(t *testing.T) {
+	t.Parallel()
+	h, address := newTestHistory(t, 0, 6), "file://"+t.TempDir()
+	log := h.createLog(1)
+	unbound := h.startPartition(log, 0, address)
+	h.waitUntilConfirmed(unbound)
+	unbound.Stop()
+	h.addBatches(batchesPerSegment)
+	h.extendLog(log)
+	h.waitUntilConfirmed(h.startBoundPartition(log, t.TempDir(), address))
+	h.requireStoredBatches(address)
 }

@@ -121,7 +121,7 @@ func TestFastestCopyOfASnapshotIsFound(t *testing.T) {
 
 func TestSlowStoreIsReadOnlyIfItAloneHasTheLatestBatches(t *testing.T) {
 	t.Parallel()
-	h, older, later := newTestHistory(t, 0, 6), "file://"+t.TempDir(), "file://"+t.TempDir()
+	h, older, later := newTestHistory(t, 0, 6), createStore(t, t.TempDir()), createStore(t, t.TempDir())
 	log := h.createLog(1)
 	for _, address := range []string{older, later} {
 		p := h.startBoundPartition(log, t.TempDir(), address)
