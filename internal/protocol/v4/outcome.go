@@ -34,6 +34,17 @@ func (k *OutcomeKey) AppendTo(buffer []byte) []byte {
 	return codec.AppendUvarint(buffer, k.Leg)
 }
 
+// Decode reads a value written by AppendTo.
+func (k *OutcomeKey) Decode(reader *codec.Reader) {
+	*k = OutcomeKey{Kind: OutcomeKind(reader.ReadUint8()), Payer: protocol.ChainID(reader.ReadUvarint())}
+	reader.ReadFixed(k.ID[:])
+	if k.Kind < OutcomeExecuted || k.Kind > OutcomeRefunded {
+		reader.Failf("outcome has the unknown kind %d", k.Kind)
+	} else if k.Kind != OutcomeExecuted {
+		k.Leg = codec.ReadUnsigned[uint16](reader)
+	}
+}
+
 // Target is the consecutive messages that one input has added to one stream.
 type Target struct {
 	// Recipient is that of the first message. Its partition is the stream's destination.
@@ -61,8 +72,10 @@ func (o *Outcome) MatchesDigest(digest Hash) bool {
 }
 
 // AppendTo implements codec.Encoder.
-func (o *Outcome) AppendTo(buffer []byte) []byte {
-	buffer = o.OutcomeKey.AppendTo(buffer)
+func (o *Outcome) AppendTo(buffer []byte) []byte { return o.AppendValue(o.OutcomeKey.AppendTo(buffer)) }
+
+// AppendValue appends the part of the encoding that follows the key.
+func (o *Outcome) AppendValue(buffer []byte) []byte {
 	if o.Kind == OutcomeExecuted {
 		buffer = append(append(buffer, byte(o.Result)), o.ShortDigest[:]...)
 	} else {
@@ -78,22 +91,20 @@ func (o *Outcome) AppendTo(buffer []byte) []byte {
 
 // Decode reads a value written by AppendTo. It reuses the memory of o.Targets.
 func (o *Outcome) Decode(reader *codec.Reader) {
-	*o = Outcome{Targets: o.Targets[:0]}
-	o.Kind = OutcomeKind(reader.ReadUint8())
-	o.Payer = protocol.ChainID(reader.ReadUvarint())
-	reader.ReadFixed(o.ID[:])
-	switch o.Kind {
-	case OutcomeExecuted:
-		o.Chain = o.Payer
+	o.OutcomeKey.Decode(reader)
+	o.DecodeValue(reader)
+}
+
+// DecodeValue reads a value written by AppendValue for the key that o has. It reuses the memory of o.Targets.
+func (o *Outcome) DecodeValue(reader *codec.Reader) {
+	*o = Outcome{OutcomeKey: o.OutcomeKey, Chain: o.Payer, Targets: o.Targets[:0]}
+	if o.Kind == OutcomeExecuted {
 		if o.Result = protocol.Result(reader.ReadUint8()); !o.Result.IsValid() {
 			reader.Failf("outcome has the unknown result %d", o.Result)
 		}
 		reader.ReadFixed(o.ShortDigest[:])
-	case OutcomeForwarded, OutcomeRefunded:
-		o.Leg = codec.ReadUnsigned[uint16](reader)
+	} else {
 		o.Chain = protocol.ChainID(reader.ReadUvarint())
-	default:
-		reader.Failf("outcome has the unknown kind %d", o.Kind)
 	}
 	o.BlockHeight = protocol.BlockHeight(reader.ReadUvarint())
 	for range reader.ReadCount(protocol.MaxPartitions) {

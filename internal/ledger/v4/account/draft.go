@@ -1,0 +1,114 @@
+package account
+
+import (
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/merkle"
+	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
+)
+
+// Details is a chain's extension with its open maps. It is immutable once a Draft has returned it.
+type Details struct {
+	v4.Extension
+	// RecordMap has the root Extension.Records.
+	RecordMap merkle.Map
+}
+
+// NewDetails returns the details of a chain whose record pages are in pages.
+func NewDetails(extension *v4.Extension, pages merkle.PageSource) *Details {
+	return &Details{Extension: *extension, RecordMap: merkle.OpenMap(v4.RecordsLayout, extension.Records, pages)}
+}
+
+// Source supplies what a row does not hold.
+type Source interface {
+	// GetDetails returns the details of a chain whose ExtensionHash is not zero.
+	GetDetails(chain protocol.ChainID) *Details
+	// OpenRecordPages returns the store that will hold the record pages of a chain that has no details yet.
+	OpenRecordPages(chain protocol.ChainID) merkle.PageSource
+}
+
+// Context is what the rules know about the batch and the partition.
+type Context struct {
+	Network *protocol.Network
+	// Epoch is the record of the epoch that certifies the batch.
+	Epoch     *protocol.EpochRecord
+	Timestamp protocol.Timestamp
+	Source    Source
+}
+
+// Draft is a working copy of one chain. A payment reads and writes only its row.
+// The Kind of a chain that is not open is protocol.ChainPlaceholder.
+type Draft struct {
+	v4.Row
+	// changed is nil until an input changes the details.
+	changed *Details
+}
+
+// noDetails is what an ordinary account reads.
+var noDetails Details
+
+// IsOpen reports whether the chain exists.
+func (d *Draft) IsOpen() bool { return d.Kind != protocol.ChainPlaceholder }
+
+func (d *Draft) hasOwner() bool {
+	return d.Kind == protocol.ChainAccount || d.Kind == protocol.ChainRelay
+}
+
+// GetDetails returns the current details, which the caller must not modify.
+func (d *Draft) GetDetails(source Source) *Details {
+	switch {
+	case d.changed != nil:
+		return d.changed
+	case d.ExtensionHash.IsZero():
+		return &noDetails
+	}
+	return source.GetDetails(d.Chain)
+}
+
+// copyDetails returns the current details as a value that the draft can change.
+func (d *Draft) copyDetails(source Source) Details {
+	if details := d.GetDetails(source); details != &noDetails {
+		return *details
+	}
+	return *NewDetails(&v4.Extension{}, source.OpenRecordPages(d.Chain))
+}
+
+func (d *Draft) editDetails(source Source) *Details {
+	if d.changed == nil {
+		d.changed = new(d.copyDetails(source))
+	}
+	return d.changed
+}
+
+// FinishInputs updates ExtensionHash after the last input of a block.
+func (d *Draft) FinishInputs() {
+	if d.changed != nil {
+		d.changed.Records = d.changed.RecordMap.Root()
+		d.ExtensionHash = d.changed.ComputeHash()
+	}
+}
+
+// GetChangedDetails returns the details after FinishInputs, or nil if no input has changed them.
+func (d *Draft) GetChangedDetails() *Details { return d.changed }
+
+// insertChain returns a sorted set with id, unless set is full, and does not modify set.
+func insertChain(set []protocol.ChainID, id protocol.ChainID) []protocol.ChainID {
+	if index, found := slices.BinarySearch(set, id); !found && len(set) < protocol.MaxSubscribers {
+		return slices.Concat(set[:index], []protocol.ChainID{id}, set[index:])
+	}
+	return set
+}
+
+// removeChain returns a sorted set without id, and does not modify set.
+func removeChain(set []protocol.ChainID, id protocol.ChainID) []protocol.ChainID {
+	if index, found := slices.BinarySearch(set, id); found {
+		return slices.Concat(set[:index], set[index+1:])
+	}
+	return set
+}
+
+// hasRoomFor reports whether insertChain returns a set with id.
+func hasRoomFor(set []protocol.ChainID, id protocol.ChainID) bool {
+	return len(set) < protocol.MaxSubscribers || slices.Contains(set, id)
+}

@@ -1,0 +1,149 @@
+package outcomes
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/corvane-pay/cairn/internal/multihash"
+	"github.com/corvane-pay/cairn/internal/protocol/accumulator"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
+)
+
+// ErrInvalidData reports an outline or a piece that does not match the certified state.
+var ErrInvalidData = errors.New("invalid outcome log data")
+
+// pieceSegments is the number of segments in a full piece: about 1 MiB at 300 payments per batch.
+// Peers must agree on it, but no hash depends on it.
+const pieceSegments = 64
+
+// Piece is the segments with indexes from Start up to End, which a joiner verifies together.
+type Piece struct{ Start, End uint64 }
+
+// ListPieces returns the pieces of a log. A full piece is the same in every state that has it.
+func ListPieces(state *v4.LogState) (pieces []Piece) {
+	for start := state.ExpiredCount; start < state.Segments.Length; {
+		end := min(start-start%pieceSegments+pieceSegments, state.Segments.Length)
+		pieces = append(pieces, Piece{start, end})
+		start = end
+	}
+	return pieces
+}
+
+// AppendOutline appends the hashes with which a Loader verifies each piece of the current state by itself.
+func (l *Log) AppendOutline(buffer []byte) []byte {
+	frontier := l.tree.GetFrontier(l.state.ExpiredCount)
+	buffer = frontier.AppendTo(buffer)
+	var cover []v4.Hash
+	for _, piece := range ListPieces(&l.state) {
+		cover = l.tree.AppendCover(cover[:0], piece.Start, piece.End)
+		buffer = codec.AppendArrays(buffer, cover)
+	}
+	return buffer
+}
+
+// Loader builds a Log from its pieces, in any order. It is safe for concurrent use.
+type Loader struct {
+	state  v4.LogState
+	pieces []Piece
+	// frontiers has the frontier at the start of each piece, and at the end of the last.
+	frontiers []accumulator.Frontier
+
+	mutex  sync.Mutex
+	loaded []loadedPiece
+}
+
+type loadedPiece struct {
+	segments [][]byte
+	leaves   []v4.Hash
+}
+
+// NewLoader verifies the result of AppendOutline against a certified state. The error wraps ErrInvalidData.
+func NewLoader(state v4.LogState, outline []byte) (*Loader, error) {
+	loader := &Loader{state: state, pieces: ListPieces(&state)}
+	loader.loaded = make([]loadedPiece, len(loader.pieces))
+	reader := codec.NewReader(outline)
+	var frontier accumulator.Frontier
+	if frontier.Decode(reader); frontier.Length() != state.ExpiredCount {
+		reader.Failf("outline starts at segment %d, expected %d", frontier.Length(), state.ExpiredCount)
+	}
+	loader.frontiers = append(loader.frontiers, frontier)
+	for _, piece := range loader.pieces {
+		if err := frontier.Extend(piece.End, codec.ReadArrays[v4.Hash](reader, accumulator.MaxCoverHashes)); err != nil {
+			reader.Failf("%v", err)
+		}
+		loader.frontiers = append(loader.frontiers, frontier)
+	}
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalidData, err)
+	}
+	if root := frontier.ComputeRoot(); root != state.Segments.Root {
+		return nil, fmt.Errorf("%w: outline has root %s, expected %s", ErrInvalidData, root, state.Segments.Root)
+	}
+	return loader, nil
+}
+
+// AddPiece verifies that segments are those of the piece with the given index in ListPieces, and
+// retains their bytes. The error wraps ErrInvalidData.
+func (l *Loader) AddPiece(index int, segments [][]byte) error {
+	if index < 0 || index >= len(l.pieces) {
+		return fmt.Errorf("%w: piece index is %d, expected less than %d", ErrInvalidData, index, len(l.pieces))
+	}
+	leaves := make([]v4.Hash, len(segments))
+	multihash.ComputeDigests(leaves, segments)
+	frontier := l.frontiers[index]
+	if frontier.AppendLeaves(leaves); frontier != l.frontiers[index+1] {
+		return fmt.Errorf("%w: segments %d to %d differ from the outline", ErrInvalidData, l.pieces[index].Start, l.pieces[index].End-1)
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.loaded[index] = loadedPiece{slices.Clone(segments), leaves}
+	return nil
+}
+
+// Finish indexes the segments and returns the log, or an error if a piece is missing.
+func (l *Loader) Finish() (*Log, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	log := NewLog()
+	log.state = l.state
+	log.tree.Reset(&l.frontiers[0])
+	offset := l.state.Segments.Bytes
+	for index, piece := range l.loaded {
+		if piece.segments == nil {
+			return nil, fmt.Errorf("outcome log lacks segments %d to %d", l.pieces[index].Start, l.pieces[index].End-1)
+		}
+		log.tree.AppendLeaves(piece.leaves)
+		for _, data := range piece.segments {
+			offset -= uint64(len(data))
+		}
+	}
+	for _, piece := range l.loaded {
+		for _, data := range piece.segments {
+			if err := log.indexSegment(offset, data); err != nil {
+				return nil, err
+			}
+			offset += uint64(len(data))
+		}
+	}
+	return log, nil
+}
+
+func (l *Log) indexSegment(offset uint64, data []byte) error {
+	reader, indexed := codec.NewReader(data), segment{offset: offset, data: data}
+	indexed.Decode(reader)
+	var outcome v4.Outcome
+	for reader.Remaining() > 0 {
+		start := reader.Offset()
+		outcome.OutcomeKey.Decode(reader)
+		l.index.insertEntry(getBucket(outcome.ID), l.index.hashKey(reader.SliceFrom(start)), offset+uint64(start))
+		outcome.DecodeValue(reader)
+	}
+	if err := reader.Finish(); err != nil {
+		return fmt.Errorf("certified outcome segment of batch %d: %w", indexed.Height, err)
+	}
+	l.segments = append(l.segments, indexed)
+	return nil
+}
