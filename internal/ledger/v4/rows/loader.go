@@ -1,0 +1,65 @@
+package rows
+
+import (
+	"fmt"
+	"sync"
+
+	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
+)
+
+// Loader fills a table whose slots are in ascending order of chain. It is safe for concurrent use.
+type Loader struct {
+	table *Table
+	// mutex guards table.index and addedCount.
+	mutex      sync.Mutex
+	addedCount int
+}
+
+// NewLoader returns a Loader for a table of rowCount rows.
+func NewLoader(rowCount int) *Loader {
+	table := &Table{index: newSlotIndex(rowCount), rowCount: rowCount, sortedCount: rowCount}
+	// One allocation comes from the operating system untouched, so AddRows takes its page faults in parallel.
+	pages := make([][rowsPerPage]v4.Row, (rowCount+rowsPerPage-1)/rowsPerPage)
+	for index := range pages {
+		table.pages = append(table.pages, &pages[index])
+	}
+	return &Loader{table: table}
+}
+
+// AddRows copies rows to the slots from first on. The slot of a row must be its rank by chain in the whole table,
+// and each row must be added once. Calls can come in any order.
+func (l *Loader) AddRows(first Slot, rows []v4.Row) {
+	for index := range rows {
+		*l.table.GetRow(first + Slot(index)) = rows[index]
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for index := range rows {
+		if index+prefetchDistance < len(rows) {
+			l.table.index.prefetchChain(rows[index+prefetchDistance].Chain)
+		}
+		if !l.table.index.insertSlot(rows[index].Chain, first+Slot(index)) {
+			panic(fmt.Sprintf("rows: chain %d is loaded twice", rows[index].Chain))
+		}
+	}
+	l.addedCount += len(rows)
+}
+
+// ReplaceRow overwrites the added row of row.Chain, and returns its slot.
+func (l *Loader) ReplaceRow(row *v4.Row) Slot {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	slot := l.table.index.findSlot(row.Chain)
+	*l.table.GetRow(slot) = *row
+	return slot
+}
+
+// Finish returns the table, or an error if a row is missing. No other method may be called once it has succeeded.
+func (l *Loader) Finish() (*Table, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.addedCount != l.table.rowCount {
+		return nil, fmt.Errorf("%d rows are loaded, expected %d", l.addedCount, l.table.rowCount)
+	}
+	return l.table, nil
+}
