@@ -1,0 +1,172 @@
+package inbox
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
+)
+
+// seekThreshold is the number of one queue's messages after which a seek to the next queue is cheaper than iteration.
+const seekThreshold = 32
+
+// Recipient describes a chain that has parked messages.
+type Recipient struct {
+	Chain protocol.ChainID
+	Count uint64
+	// OldestTime is the ParkTime of its oldest message.
+	OldestTime protocol.Timestamp
+}
+
+// ListRecipients returns the chains that have parked messages, by OldestTime and then ID. It leaves out those
+// that skip reports, which may be nil. It reads pages only for a chain whose oldest message was taken since the last query.
+func (i *Inbox) ListRecipients(skip func(protocol.ChainID) bool) ([]Recipient, error) {
+	var listed []Recipient
+	for chain, stored := range i.recipients {
+		listed = append(listed, Recipient{chain, stored.count, stored.oldest.parkTime})
+	}
+	compare := func(a, b Recipient) int {
+		return compareAge(&item{queueID: queueID{recipient: a.Chain}, parkTime: a.OldestTime},
+			&item{queueID: queueID{recipient: b.Chain}, parkTime: b.OldestTime})
+	}
+	// The first sort makes the order of the calls and reads deterministic. The second is fast unless many times have changed.
+	slices.SortFunc(listed, compare)
+	if skip != nil {
+		listed = slices.DeleteFunc(listed, func(recipient Recipient) bool { return skip(recipient.Chain) })
+	}
+	for index := range listed {
+		oldest, err := i.findOldest(listed[index].Chain)
+		if err != nil {
+			return nil, err
+		}
+		listed[index].OldestTime = oldest.parkTime
+	}
+	slices.SortFunc(listed, compare)
+	return listed, nil
+}
+
+// FindOldest returns the oldest message of recipient, and among equally old ones that of the lowest sender.
+func (i *Inbox) FindOldest(recipient protocol.ChainID) (entry Entry, found bool, err error) {
+	if i.CountMessages(recipient) == 0 {
+		return entry, false, nil
+	}
+	oldest, err := i.findOldest(recipient)
+	if err != nil {
+		return entry, false, err
+	}
+	key := oldest.encodeKey(oldest.sequence)
+	value, found, err := i.messages.Get(key[:])
+	if err != nil {
+		return entry, false, fmt.Errorf("read the inbox of chain %d: %w", recipient, err)
+	}
+	return decodeEntry(oldest.sequence, value), found, nil
+}
+
+// findOldest needs a recipient with a message. It caches its result.
+func (i *Inbox) findOldest(recipient protocol.ChainID) (item, error) {
+	stored := i.recipients[recipient]
+	if stored.oldest.sequence != 0 {
+		return stored.oldest, nil
+	}
+	err := i.iterateHeads(recipient, 0, math.MaxUint64, func(head item, _ []byte) bool {
+		if stored.oldest.sequence == 0 || head.parkTime < stored.oldest.parkTime {
+			stored.oldest = head
+		}
+		return true
+	})
+	if err == nil {
+		i.recipients[recipient] = stored
+	}
+	return stored.oldest, err
+}
+
+// iterateHeads calls visit, until it returns false, for the head of each queue of recipient from firstSender to lastSender.
+func (i *Inbox) iterateHeads(recipient, firstSender, lastSender protocol.ChainID, visit func(head item, value []byte) bool) error {
+	last := queueID{recipient, lastSender}.encodeKey(math.MaxUint64)
+	for needsSeek := true; needsSeek; {
+		first := queueID{recipient, firstSender}.encodeKey(0)
+		needsSeek = false
+		var sender protocol.ChainID
+		messageCount := 0
+		err := i.messages.IterateRange(first[:], last[:], func(key, value []byte) bool {
+			current := decodeItem(key, value)
+			if messageCount == 0 || current.sender != sender {
+				sender, messageCount = current.sender, 1
+				return visit(current, value)
+			}
+			if messageCount++; messageCount < seekThreshold {
+				return true
+			}
+			needsSeek, firstSender = sender < lastSender, sender+1
+			return false
+		})
+		if err != nil {
+			return fmt.Errorf("read the inbox of chain %d: %w", recipient, err)
+		}
+	}
+	return nil
+}
+
+// cursor is a position in one queue.
+type cursor struct {
+	queueID
+	// unread holds the messages up to lastSequence that are read and not returned yet.
+	unread       []v4.Message
+	lastSequence protocol.Sequence
+}
+
+// AppendNext appends up to maxCount messages of recipient in rotation over its senders: the head of each queue,
+// then the second message of each, and so on. The rotation starts after the sender of the latest committed take.
+// Update.Take accepts any prefix of the result, and the result without any sender's last messages. Their Data stays valid.
+func (i *Inbox) AppendNext(buffer []v4.Message, recipient protocol.ChainID, maxCount int) ([]v4.Message, error) {
+	stored := i.recipients[recipient]
+	maxCount = int(min(uint64(max(maxCount, 0)), stored.count))
+	if maxCount == 0 {
+		return buffer, nil
+	}
+	end := len(buffer) + maxCount
+	var cursors []cursor
+	addHead := func(head item, value []byte) bool {
+		buffer = append(buffer, decodeEntry(head.sequence, value).Message)
+		cursors = append(cursors, cursor{queueID: head.queueID, lastSequence: head.sequence})
+		return len(buffer) < end
+	}
+	err := i.iterateHeads(recipient, stored.nextSender, math.MaxUint64, addHead)
+	if err == nil && stored.nextSender > 0 && len(buffer) < end {
+		err = i.iterateHeads(recipient, 0, stored.nextSender-1, addHead)
+	}
+	for err == nil && len(buffer) < end && len(cursors) > 0 {
+		share, remaining := (end-len(buffer))/len(cursors)+1, cursors[:0]
+		for index := 0; index < len(cursors) && len(buffer) < end && err == nil; index++ {
+			current := cursors[index]
+			if len(current.unread) == 0 {
+				err = i.readAhead(&current, share)
+			}
+			if len(current.unread) > 0 {
+				buffer = append(buffer, current.unread[0])
+				current.unread = current.unread[1:]
+				remaining = append(remaining, current)
+			}
+		}
+		cursors = remaining
+	}
+	if err != nil {
+		return buffer[:end-maxCount], err
+	}
+	return buffer, nil
+}
+
+func (i *Inbox) readAhead(target *cursor, maxCount int) error {
+	first, last := target.encodeKey(target.lastSequence+1), target.encodeKey(math.MaxUint64)
+	err := i.messages.IterateRange(first[:], last[:], func(key, value []byte) bool {
+		target.lastSequence = decodeItem(key, value).sequence
+		target.unread = append(target.unread, decodeEntry(target.lastSequence, value).Message)
+		return len(target.unread) < maxCount
+	})
+	if err != nil {
+		return fmt.Errorf("read the inbox of chain %d: %w", target.recipient, err)
+	}
+	return nil
+}
