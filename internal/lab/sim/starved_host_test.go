@@ -88,13 +88,6 @@ func (m *hostModel) delayMessage(message envelope) bool {
 	return true
 }
 
-// measureThroughput returns the payments per second that settle during the next duration.
-func (m *hostModel) measureThroughput(duration time.Duration) float64 {
-	settledCount := m.offeredCount - m.countBacklog()
-	m.runFor(duration)
-	return float64(m.offeredCount-m.countBacklog()-settledCount) / duration.Seconds()
-}
-
 func TestThroughputHoldsWhileEveryBatchIsSlowWhateverItsSize(t *testing.T) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/12, 1); seed++ {
@@ -105,16 +98,64 @@ func TestThroughputHoldsWhileEveryBatchIsSlowWhateverItsSize(t *testing.T) {
 			host.maxSliceGap = 250 * time.Millisecond
 		}
 		m.runFor(5 * time.Second)
-		firstHeight := m.nodes[0].process.replicas[0].Status().AppliedHeight
+		settledCount := m.offeredCount - m.countBacklog()
 
 		const duration = 20 * time.Second
-		throughput := m.measureThroughput(duration)
+		batchPeriod := m.measureBatchPeriod(duration)
 
-		batchCount := m.nodes[0].process.replicas[0].Status().AppliedHeight - firstHeight
-		batchPeriod := duration / time.Duration(batchCount)
+		throughput := float64(m.offeredCount-m.countBacklog()-settledCount) / duration.Seconds()
 		t.Logf("seed %d: %.0f of %.0f payments/s, with a batch every %s", seed, throughput, m.rate, batchPeriod)
 		require.NoError(t, m.checker.violation, "seed %d", seed)
 		require.Greater(t, batchPeriod, 400*time.Millisecond, "seed %d", seed)
 		require.Greater(t, throughput, 0.85*m.rate, "seed %d", seed)
+	}
+}
+
+// runWithBusyHosts returns a committee whose batches take about 50 ms, half of which depends on their size.
+func runWithBusyHosts(t *testing.T, seed uint64) *hostModel {
+	m := newHostModel(t, seed, func(chosen *scenario) { chosen.leaderTerm = time.Hour })
+	for _, host := range m.hosts {
+		host.messageCost, host.byteCost = time.Millisecond, 300*time.Nanosecond
+	}
+	m.rate = 1000
+	m.runFor(5 * time.Second)
+	return m
+}
+
+func (m *hostModel) measureBatchPeriod(duration time.Duration) time.Duration {
+	observed := m.nodes[0].process.replicas[0]
+	firstHeight := observed.Status().AppliedHeight
+	m.runFor(duration)
+	return duration / time.Duration(observed.Status().AppliedHeight-firstHeight)
+}
+
+// changeLeader returns the next leader, which has seen its predecessor's batches.
+func (m *hostModel) changeLeader() *node {
+	previous := m.findLeader(0)
+	previous.process.replicas[0].SetReadyToLead(false)
+	m.waitUntil("next leader", func() bool { return m.findLeader(0) != previous })
+	previous.process.replicas[0].SetReadyToLead(true)
+	return m.findLeader(0)
+}
+
+func TestLeaderKeepsItsTermUntilItIsSteadilyTwiceAsSlow(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/12, 1); seed++ {
+		m := runWithBusyHosts(t, seed)
+		leader := m.changeLeader()
+		usualPeriod := m.measureBatchPeriod(10 * time.Second)
+		require.Same(t, leader, m.findLeader(0), "seed %d", seed)
+
+		host, startTime := m.hosts[leader], m.getElapsed()
+		host.messageCost, host.byteCost = 2*host.messageCost, 2*host.byteCost
+		firstHeight := leader.process.replicas[0].Status().AppliedHeight
+		m.waitUntil("handover", func() bool { return m.findLeader(0) != leader || m.getElapsed()-startTime > 10*time.Second })
+
+		elapsed := m.getElapsed() - startTime
+		slowPeriod := elapsed / time.Duration(leader.process.replicas[0].Status().AppliedHeight-firstHeight)
+		t.Logf("seed %d: batches took %s and then %s, for %s", seed, usualPeriod, slowPeriod, elapsed)
+		require.NoError(t, m.checker.violation, "seed %d", seed)
+		require.Less(t, slowPeriod, 3*usualPeriod, "seed %d", seed)
+		require.Less(t, elapsed, 3*time.Second, "seed %d", seed)
 	}
 }

@@ -49,21 +49,13 @@ type Policy struct {
 	config Config
 	pacer  batchPacer
 	sizer  batchSizer
+	speed  leaderSpeed
 
 	proposalTime, applyTime, progressTime time.Time
 	// handoverEnd is the earliest time of the leader's first proposal in round 0.
 	handoverEnd time.Time
-	// ownBatchCount counts the own batches since the latest leader change.
-	ownBatchCount int
 	// wasFull reports that the latest batch was near the cost limit.
 	wasFull bool
-	// typicalDuration averages the time from proposal to application under other
-	// leaders, and typicalCost the cost of their batches.
-	typicalDuration time.Duration
-	typicalCost     int
-	// predecessorDuration is the total duration of the latest batch of another leader, up to the target
-	// duration. Unlike typicalDuration it includes sending the proposal, and follows a rise in load at once.
-	predecessorDuration time.Duration
 }
 
 // NewPolicy returns a Policy with a full token bucket and the smallest cost limit.
@@ -78,7 +70,7 @@ func (p *Policy) RecordProposal(now time.Time) {
 // RecordLeaderChange notes that another member leads from now.
 func (p *Policy) RecordLeaderChange(now time.Time) {
 	p.progressTime, p.handoverEnd = now, now.Add(p.config.chooseInterval()/handoverDivisor)
-	p.ownBatchCount = 0
+	p.speed.startTerm()
 }
 
 // RecordFailover notes a batch of a round above 0. The payments that the round change has delayed then wait for no token.
@@ -139,9 +131,8 @@ type AppliedBatch struct {
 }
 
 // RecordBatch adapts the cost limit, and returns the time from the batch's timestamp to now. isSlowLeader
-// reports an own batch that took much longer than those of others, as on a machine that is short of CPU time.
+// reports that own batches have taken much longer than those of others, as on a machine that is short of CPU time.
 func (p *Policy) RecordBatch(now time.Time, batch AppliedBatch) (totalDuration time.Duration, isSlowLeader bool) {
-	const smoothingFactor, slownessFactor = 32, 3
 	cost, timeout := computeBatchCost(batch.Body), p.config.CensorshipTimeout
 	duration := min(now.Sub(p.proposalTime), timeout)
 	// The header's timestamp adds the time to build and send the proposal. Local times bound its skew.
@@ -153,18 +144,12 @@ func (p *Policy) RecordBatch(now time.Time, batch AppliedBatch) (totalDuration t
 		p.progressTime = now
 	}
 	if !batch.IsOwnProposal {
-		p.typicalDuration += (duration - p.typicalDuration) / smoothingFactor
-		p.typicalCost += (cost - p.typicalCost) / smoothingFactor
-		p.predecessorDuration = min(totalDuration, p.GetTargetDuration())
+		p.speed.recordOtherBatch(cost, totalDuration)
 		return totalDuration, false
 	}
-	expectedDuration := max(p.typicalDuration, p.config.getNominalInterval(), expectedRoundTrips*batch.RoundTrip)
-	if cost > max(2*p.typicalCost, MinBatchCost) {
-		expectedDuration = max(expectedDuration, p.GetTargetDuration())
-	}
-	p.ownBatchCount++
-	slowDuration := max(slownessFactor*expectedDuration, p.predecessorDuration*3/2)
-	return totalDuration, p.ownBatchCount > handoverBatches && duration-batch.MarginOverrun > slowDuration
+	minDuration := max(p.config.getNominalInterval(), expectedRoundTrips*batch.RoundTrip)
+	expectedDuration := p.speed.estimateDuration(cost, minDuration, p.GetTargetDuration())
+	return totalDuration, p.speed.recordOwnBatch(duration-batch.MarginOverrun, expectedDuration)
 }
 
 // IsLeaderCensoring reports whether batches have omitted work for the censorship timeout

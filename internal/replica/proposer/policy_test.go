@@ -9,31 +9,49 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
-func TestLeaderIsSlowOnlyInComparisonWithItsPredecessor(t *testing.T) {
-	for _, test := range []struct {
-		predecessorDuration, ownDuration time.Duration
-		expectsSlow                      bool
+func TestLeaderIsSlowOnlyInComparisonWithItsPredecessors(t *testing.T) {
+	const typicalCost, maxBatchCount = 1000, 100
+	for name, test := range map[string]struct {
+		typicalDuration, ownDuration time.Duration
+		ownCost                      int
+		// expectedBatchCount follows the handoverBatches. It is maxBatchCount for a leader that stays.
+		expectedBatchCount int
 	}{
-		{75 * time.Millisecond, 150 * time.Millisecond, true},
-		{150 * time.Millisecond, 150 * time.Millisecond, false},
-		{time.Second, time.Second, true}, // The predecessor counts only up to the target duration.
+		"as fast":                       {150 * time.Millisecond, 150 * time.Millisecond, typicalCost, maxBatchCount},
+		"as slow":                       {time.Second, time.Second, typicalCost, maxBatchCount},
+		"40% slower":                    {50 * time.Millisecond, 70 * time.Millisecond, typicalCost, maxBatchCount},
+		"twice as slow, but fast":       {10 * time.Millisecond, 20 * time.Millisecond, typicalCost, maxBatchCount},
+		"twice as slow":                 {50 * time.Millisecond, 99 * time.Millisecond, 19 * typicalCost / 10, 4},
+		"four times as slow":            {50 * time.Millisecond, 200 * time.Millisecond, typicalCost, 1},
+		"draining a backlog":            {50 * time.Millisecond, 200 * time.Millisecond, 7 * typicalCost, maxBatchCount},
+		"large batches because of that": {50 * time.Millisecond, 340 * time.Millisecond, 7 * typicalCost, 4},
 	} {
-		policy, now := NewPolicy(Config{RoundTimeout: 500 * time.Millisecond, CensorshipTimeout: 3 * time.Second}), time.UnixMilli(1)
-		runBatch := func(isOwnProposal bool, transferTime, votingTime time.Duration) (isSlow bool) {
-			certificate := &protocol.Certificate{Header: protocol.Header{Timestamp: protocol.NewTimestamp(now)}}
-			policy.RecordProposal(now.Add(transferTime))
-			now = now.Add(transferTime + votingTime)
-			_, isSlow = policy.RecordBatch(now, AppliedBatch{
-				CertifiedBatch: &protocol.CertifiedBatch{Certificate: certificate, Body: &protocol.Body{}}, IsOwnProposal: isOwnProposal,
-			})
-			return isSlow
-		}
-		runBatch(false, test.predecessorDuration, 0)
-		policy.RecordLeaderChange(now)
-		for range handoverBatches {
-			require.False(t, runBatch(true, 0, test.ownDuration))
-		}
+		t.Run(name, func(t *testing.T) {
+			policy, now := NewPolicy(Config{RoundTimeout: 500 * time.Millisecond, CensorshipTimeout: 3 * time.Second}), time.UnixMilli(1)
+			runBatch := func(isOwnProposal bool, cost int, transferTime, votingTime time.Duration) (isSlow bool) {
+				batch := &protocol.CertifiedBatch{
+					Certificate: &protocol.Certificate{Header: protocol.Header{Timestamp: protocol.NewTimestamp(now)}},
+					Body:        &protocol.Body{IncomingAcks: make([]protocol.Ack, cost)},
+				}
+				policy.RecordProposal(now.Add(transferTime))
+				now = now.Add(transferTime + votingTime)
+				_, isSlow = policy.RecordBatch(now, AppliedBatch{CertifiedBatch: batch, IsOwnProposal: isOwnProposal})
+				return isSlow
+			}
+			for range maxBatchCount {
+				runBatch(false, typicalCost, test.typicalDuration, 0)
+			}
+			policy.RecordLeaderChange(now)
+			for range handoverBatches {
+				require.False(t, runBatch(true, test.ownCost, 0, test.ownDuration))
+			}
 
-		require.Equal(t, test.expectsSlow, runBatch(true, 0, test.ownDuration), "%+v", test)
+			batchCount := 1
+			for batchCount < maxBatchCount && !runBatch(true, test.ownCost, 0, test.ownDuration) {
+				batchCount++
+			}
+
+			require.Equal(t, test.expectedBatchCount, batchCount)
+		})
 	}
 }
