@@ -106,6 +106,7 @@ func (n *node) configureReplica(set *replicaSet, config *replica.Config) error {
 		return !slices.ContainsFunc(n.addresses.listNodes(), func(entry netdir.Node) bool { return entry.Key == ownKey })
 	}
 	config.GetRoundTrip = func(key protocol.PublicKey) time.Duration { return set.transport.GetRoundTrip(key, partition) }
+	config.GetWireVersion = func(key protocol.PublicKey) peer.WireVersion { return set.transport.GetWireVersion(key, partition) }
 	config.GetSpareCores = n.cpuMeter.getSpareCores
 	config.CheckResources = func() error { return n.warnings.getWarning(warningResources) }
 	config.Observer, config.Logger = n.newObserver(), n.logger.With("partition", partition)

@@ -17,6 +17,7 @@ const listedOperationCount = 60
 func launchListingCluster(t *testing.T) (leader, voter *testNode, recorder *groupRecorder) {
 	c := launchCluster(t, func(config *Config) {
 		config.GetWireVersion = func(protocol.PublicKey) peer.WireVersion { return peer.WireVersion4 }
+		config.Options.Proposals.ListMaxDurationPerOperation = time.Second
 	}, withLeaderTerm(time.Hour))
 	leader, voter = c.findLeaderAndVoter()
 	for _, n := range c.nodes {

@@ -125,7 +125,7 @@ func (r *Replica) prepareBuild(height protocol.BatchHeight, round protocol.Round
 	var err error
 	var input ledger.Input
 	input, built.selection = r.selectInput(epoch, round, skipChain)
-	r.machine.SendSignatureList(r.config.Loop.Now(), listSignatureChecks(input.Operations))
+	r.machine.SendSignatureList(r.config.Loop.Now(), listSignatureChecks(input.Operations), r.policy.LastDuration())
 	r.processOutput()
 	work = func() {
 		built.execution, err = r.ledger.Build(input)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica/consensus"
 )
 
 var loadPercent = flag.Int("sim.load", 79, "load of TestBacklogShrinksOnceAFaultEnds, in percent of the capacity")
@@ -40,6 +41,7 @@ func newLoadModel(t *testing.T, seed uint64) *loadModel {
 		chosen.leaderTerm, chosen.options.BatchInterval = 5*time.Second, 40*time.Millisecond
 		chosen.options.MaxBatchOperations, chosen.options.MaxBatchMessages = 64, 256
 		chosen.options.CensorshipTimeout = 3 * time.Second
+		chosen.options.Proposals.ListMaxDurationPerOperation = consensus.DefaultProposalOptions().ListMaxDurationPerOperation
 		chosen.parameters = new(protocol.DefaultParameters())
 		chosen.parameters.PartitionCount = chosen.partitionCount
 	})

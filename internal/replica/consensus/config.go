@@ -103,6 +103,9 @@ type ProposalOptions struct {
 	// ListMinOperations is the number of operations from which a leader lists the owner signatures of a
 	// batch ahead of its proposal. With 0 it never does. See docs/internals/consensus.md#signature-lists.
 	ListMinOperations int
+	// ListMaxDurationPerOperation is the duration of the previous batch, per operation of this one, up to which a
+	// leader sends that list. Beyond it the signatures are a negligible part, and the links may be the limit.
+	ListMaxDurationPerOperation time.Duration
 	// TreeMinTotalBytes is the size of a proposal, times the number of other
 	// members, from which voters forward it. With 0 the leader always sends every
 	// copy. See docs/internals/consensus.md#the-tree.
@@ -128,7 +131,7 @@ type ProposalOptions struct {
 // DefaultProposalOptions returns the production settings.
 func DefaultProposalOptions() ProposalOptions {
 	return ProposalOptions{
-		SplitMinOperations: 16, SplitSpareVoters: 1, ListMinOperations: 32,
+		SplitMinOperations: 16, SplitSpareVoters: 1, ListMinOperations: 32, ListMaxDurationPerOperation: 400 * time.Microsecond,
 		TreeMinTotalBytes: 6 << 20, ForwarderWait: 30 * time.Millisecond,
 		BroadcastRoundTripPerMember: time.Millisecond,
 	}

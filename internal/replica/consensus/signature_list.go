@@ -72,15 +72,19 @@ type signatureLists struct {
 	penaltyTimes map[protocol.PublicKey]time.Time
 }
 
-// SendSignatureList announces the owner signatures of the batch that this node is about to build.
-func (m *Machine) SendSignatureList(now time.Time, checks []protocol.SignatureCheck) {
+// SendSignatureList announces the owner signatures of the batch that this node is about to build. Its parent took parentDuration.
+func (m *Machine) SendSignatureList(now time.Time, checks []protocol.SignatureCheck, parentDuration time.Duration) {
 	m.now = now
-	minCount := m.config.Proposals.ListMinOperations
-	if round, canPropose := m.CanPropose(); !canPropose || round > 0 || minCount == 0 || len(checks) < minCount {
+	if round, canPropose := m.CanPropose(); !canPropose || round > 0 || !m.config.Proposals.isListUseful(len(checks), parentDuration) {
 		return
 	}
 	splitsChecks := m.config.Proposals.ShouldSplitChecks(len(checks)) && m.canSplitChecks()
 	m.lists.sendLists(checks[:min(len(checks), maxListedSignatures)], splitsChecks)
+}
+
+func (o *ProposalOptions) isListUseful(operationCount int, parentDuration time.Duration) bool {
+	return o.ListMinOperations > 0 && operationCount >= o.ListMinOperations &&
+		parentDuration <= time.Duration(operationCount)*o.ListMaxDurationPerOperation
 }
 
 // PenalizeSignatureList reports that the list of sender had an invalid signature, or mostly ones that the batch did not need.

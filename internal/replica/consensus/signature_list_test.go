@@ -51,7 +51,7 @@ func sendSignatureList(t *testing.T, memberCount int, isSupported func(*node) bo
 	for index := range checks {
 		checks[index].Digest = sha256.Sum256([]byte{byte(index)})
 	}
-	traffic.leader.machine.SendSignatureList(traffic.leader.getTime(), checks)
+	traffic.leader.machine.SendSignatureList(traffic.leader.getTime(), checks, 50*time.Millisecond)
 	traffic.leader.processOutput()
 	c.runFor(50 * time.Millisecond)
 	return c, traffic
@@ -75,6 +75,14 @@ func TestEachVoterGetsOneListWithOnlyItsHalf(t *testing.T) {
 			require.Equal(t, protocol.GetMemberHalf(n.machine.committee.self), protocol.GetOperationHalf(check.Digest))
 		}
 	}
+}
+
+func TestListIsSentOnlyIfSignaturesAreANotablePartOfTheBatch(t *testing.T) {
+	t.Parallel()
+	options := DefaultProposalOptions()
+	require.True(t, options.isListUseful(280, 50*time.Millisecond))
+	require.False(t, options.isListUseful(280, time.Second))
+	require.False(t, options.isListUseful(10, time.Millisecond))
 }
 
 func TestMemberOfThePreviousReleaseGetsNoList(t *testing.T) {

@@ -54,6 +54,8 @@ type Policy struct {
 	proposalTime, applyTime, progressTime time.Time
 	// handoverEnd is the earliest time of the leader's first proposal in round 0.
 	handoverEnd time.Time
+	// lastDuration is the total duration of the latest batch.
+	lastDuration time.Duration
 	// wasFull reports that the latest batch was near the cost limit.
 	wasFull bool
 }
@@ -85,6 +87,9 @@ func (p *Policy) ProposalTime() time.Time { return p.proposalTime }
 // ProgressTime returns when the leader last changed, or certified a full batch or the oldest
 // waiting work, or when this node last lagged. A wait counts as censorship only from then.
 func (p *Policy) ProgressTime() time.Time { return p.progressTime }
+
+// LastDuration returns the total duration of the latest RecordBatch.
+func (p *Policy) LastDuration() time.Duration { return p.lastDuration }
 
 // GetCostLimit returns the largest cost of a proposal in round.
 func (p *Policy) GetCostLimit(round protocol.Round) int { return p.sizer.getLimit(round) }
@@ -138,6 +143,7 @@ func (p *Policy) RecordBatch(now time.Time, batch AppliedBatch) (totalDuration t
 	// The header's timestamp adds the time to build and send the proposal. Local times bound its skew.
 	totalDuration = min(max(duration, now.Sub(batch.Certificate.Header.Timestamp.Time())), now.Sub(p.applyTime), timeout)
 	p.applyTime, p.sizer.roundTrip = now, batch.RoundTrip
+	p.lastDuration = totalDuration
 	fixedDuration := estimateFixedDuration(totalDuration, batch.CommitDuration)
 	p.wasFull = p.sizer.recordBatch(cost, totalDuration, fixedDuration, &p.config)
 	if p.wasFull || batch.Lag > timeout/2 {
