@@ -31,6 +31,8 @@ type Config struct {
 	// GetRoundTrip, if set, returns the network's round trip time to a member, or 0
 	// if it is unknown. It selects the routes of votes and proposals.
 	GetRoundTrip func(member protocol.PublicKey) time.Duration
+	// GetSpareCores, if set, returns the positive number of cores that the node leaves idle. Otherwise that is 1.
+	GetSpareCores func() float64
 	// SupportsSignatureLists, if set, reports whether the node of a member knows that message.
 	SupportsSignatureLists func(member protocol.PublicKey) bool
 	// ListHostedTips, if set, returns the latest applied header of each partition that the node hosts, in a new slice.
@@ -106,10 +108,9 @@ type ProposalOptions struct {
 	// ListMaxDurationPerOperation is the duration of the previous batch, per operation of this one, up to which a
 	// leader sends that list. Beyond it the signatures are a negligible part, and the links may be the limit.
 	ListMaxDurationPerOperation time.Duration
-	// TreeMinTotalBytes is the size of a proposal, times the number of other
-	// members, from which voters forward it. With 0 the leader always sends every
-	// copy. See docs/internals/consensus.md#the-tree.
-	TreeMinTotalBytes int
+	// SendTimePerKiB is the CPU time that sending takes, inside and outside the process. From it and its spare cores a
+	// leader decides whether voters forward a proposal. With 0 it sends every copy. See docs/internals/consensus.md#the-tree.
+	SendTimePerKiB time.Duration
 	// ForwarderWait is how long a voter waits for its forwarder before it asks the leader.
 	// It grows with the size of the proposal and the round trip time to the forwarder.
 	ForwarderWait time.Duration
@@ -132,7 +133,7 @@ type ProposalOptions struct {
 func DefaultProposalOptions() ProposalOptions {
 	return ProposalOptions{
 		SplitMinOperations: 16, SplitSpareVoters: 1, ListMinOperations: 32, ListMaxDurationPerOperation: 400 * time.Microsecond,
-		TreeMinTotalBytes: 6 << 20, ForwarderWait: 30 * time.Millisecond,
+		SendTimePerKiB: 4 * time.Microsecond, ForwarderWait: 30 * time.Millisecond,
 		BroadcastRoundTripPerMember: time.Millisecond,
 	}
 }

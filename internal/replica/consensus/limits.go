@@ -1,5 +1,7 @@
 package consensus
 
+import "time"
+
 // formatVersion starts every wire message and every voting state.
 const formatVersion = 1
 
@@ -23,6 +25,10 @@ const (
 	// expectedVoterWindows is the time, in Timing.ActivityWindow, after which a member that keeps
 	// voting must vote promptly. It is below splitBackoffWindows, after which split checks rely on it.
 	expectedVoterWindows = 2
+	// idleForwardingDelay is the time for which a forwarder on an idle host holds a proposal. It grows
+	// in inverse proportion to the hosts' idle time, up to a load of maxForwarderLoadPercent.
+	idleForwardingDelay     = 3 * time.Millisecond
+	maxForwarderLoadPercent = 85
 	// forwarderWaitBytes is the proposal size that adds one ProposalOptions.ForwarderWait to a leaf's wait.
 	forwarderWaitBytes = 256 << 10
 	// forwarderWaitRoundTrips is the number of round trips to its forwarder that a leaf adds

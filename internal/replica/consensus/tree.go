@@ -10,7 +10,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
-// A large proposal of round 0 travels through a tree of two levels. The leader
+// A proposal of round 0 that its leader would take long to send travels through a tree of two levels. The leader
 // sends it to a few forwarders, and each sends the same bytes to its leaves.
 // The leader sends each leaf a notice with the hash of those bytes. A leaf accepts
 // only a matching copy, and asks the leader for the proposal if none comes in time.
@@ -80,9 +80,8 @@ func (c *committee) listLeaves(leader protocol.PublicKey, forwarders []protocol.
 
 // selectForwarders returns the forwarders for a proposal of proposalBytes, or nil to send it directly.
 func (t *proposalTree) selectForwarders(proposalBytes int) []protocol.MemberIndex {
-	c, minTotalBytes := t.committee, t.config.Proposals.TreeMinTotalBytes
-	isLarge := minTotalBytes > 0 && proposalBytes*len(c.otherKeys) >= minTotalBytes
-	if !isLarge && !t.shouldShareTree() || t.position.Round > 0 {
+	c := t.committee
+	if t.position.Round > 0 || t.estimateSavedSendTime(proposalBytes) <= t.estimateForwardingDelay() && !t.shouldShareTree() {
 		return nil
 	}
 	candidates := t.listForwarderCandidates()
@@ -90,6 +89,25 @@ func (t *proposalTree) selectForwarders(proposalBytes int) []protocol.MemberInde
 		return nil
 	}
 	return candidates[:c.countForwarders()]
+}
+
+// estimateSavedSendTime returns how long the leader would need for the leaves' copies, less the share of one forwarder.
+func (t *proposalTree) estimateSavedSendTime(proposalBytes int) time.Duration {
+	spareCores := 1.0
+	if t.config.GetSpareCores != nil {
+		spareCores = t.config.GetSpareCores()
+	}
+	forwarderCount := t.committee.countForwarders()
+	leafCount := float64(len(t.committee.otherKeys) - forwarderCount)
+	savedKiB := (leafCount - leafCount/float64(forwarderCount)) * float64(proposalBytes) / 1024
+	return time.Duration(savedKiB * float64(t.config.Proposals.SendTimePerKiB) / spareCores)
+}
+
+// estimateForwardingDelay returns the time that one more hop takes. A busy forwarder first waits for a core.
+func (t *proposalTree) estimateForwardingDelay() time.Duration {
+	idlePercent := maxLoadPercent - min(t.reports.computeMedianLoad(), maxForwarderLoadPercent)
+	hopRoundTrip := min(t.marginRoundTrip, t.config.Proposals.ForwarderWait/forwarderRoundTripDivisor)
+	return hopRoundTrip/2 + idleForwardingDelay*maxLoadPercent/time.Duration(idlePercent)
 }
 
 // listForwarderCandidates returns the near members that have voted on the previous batch. Their

@@ -14,7 +14,7 @@ func launchTreeCluster(t *testing.T, memberCount int) *cluster {
 	t.Helper()
 	c := launchCluster(t, 1, memberCount, 0)
 	for _, n := range c.nodes {
-		n.machine.config.Proposals.TreeMinTotalBytes = 1
+		n.machine.config.Proposals.SendTimePerKiB = time.Hour
 	}
 	return c
 }
@@ -35,6 +35,34 @@ func TestForwardersDeliverOneCopyToEachVoter(t *testing.T) {
 	for _, n := range c.listFollowers() {
 		require.Equal(t, 1, receivedCounts[n])
 		require.LessOrEqual(t, sentCounts[n], 6)
+	}
+}
+
+func TestLeaderUsesTheTreeIfItsOwnCopiesWouldTakeLongerThanAHop(t *testing.T) {
+	t.Parallel()
+	leaders := map[int]*Machine{}
+	for _, memberCount := range []int{4, 40} {
+		leaders[memberCount] = launchCluster(t, 1, memberCount, 0).findLeader().machine
+	}
+	for name, test := range map[string]struct {
+		memberCount, voterLoadPercent, proposalBytes int
+		spareCores                                   float64
+		expectsTree                                  bool
+	}{
+		"busy single core":             {40, 34, 85_000, 0.2, true},
+		"the same, with the tree":      {40, 34, 85_000, 0.5, true},
+		"the same, small proposal":     {40, 34, 2000, 0.2, false},
+		"idle cores":                   {40, 5, 85_000, 3.8, false},
+		"busy cores and busy voters":   {40, 70, 85_000, 1.2, false},
+		"the same, large proposal":     {40, 70, 260_000, 1.2, true},
+		"four members, large proposal": {4, 70, 260_000, 0.2, false},
+	} {
+		leader := leaders[test.memberCount]
+		leader.config.GetSpareCores = func() float64 { return test.spareCores }
+		for member := range leader.reports.members {
+			leader.reports.members[member].report.loadPercent = uint8(test.voterLoadPercent)
+		}
+		require.Equal(t, test.expectsTree, len(leader.tree.selectForwarders(test.proposalBytes)) > 0, name)
 	}
 }
 
