@@ -111,7 +111,7 @@ func TestThroughputHoldsWhileEveryBatchIsSlowWhateverItsSize(t *testing.T) {
 	}
 }
 
-// runWithBusyHosts returns a committee whose batches take about 50 ms, half of which depends on their size.
+// runWithBusyHosts returns a committee whose batches take nearly the batch interval of 40 ms.
 func runWithBusyHosts(t *testing.T, seed uint64) *hostModel {
 	m := newHostModel(t, seed, func(chosen *scenario) { chosen.leaderTerm = time.Hour })
 	for _, host := range m.hosts {
@@ -147,7 +147,7 @@ func TestLeaderKeepsItsTermUntilItIsSteadilyTwiceAsSlow(t *testing.T) {
 		require.Same(t, leader, m.findLeader(0), "seed %d", seed)
 
 		host, startTime := m.hosts[leader], m.getElapsed()
-		host.messageCost, host.byteCost = 2*host.messageCost, 2*host.byteCost
+		host.messageCost, host.byteCost = host.messageCost*5/2, host.byteCost*5/2
 		firstHeight := leader.process.replicas[0].Status().AppliedHeight
 		m.waitUntil("handover", func() bool { return m.findLeader(0) != leader || m.getElapsed()-startTime > 10*time.Second })
 
@@ -155,7 +155,7 @@ func TestLeaderKeepsItsTermUntilItIsSteadilyTwiceAsSlow(t *testing.T) {
 		slowPeriod := elapsed / time.Duration(leader.process.replicas[0].Status().AppliedHeight-firstHeight)
 		t.Logf("seed %d: batches took %s and then %s, for %s", seed, usualPeriod, slowPeriod, elapsed)
 		require.NoError(t, m.checker.violation, "seed %d", seed)
-		require.Less(t, slowPeriod, 3*usualPeriod, "seed %d", seed)
+		require.Less(t, slowPeriod, usualPeriod*5/2, "seed %d", seed)
 		require.Less(t, elapsed, 3*time.Second, "seed %d", seed)
 	}
 }

@@ -153,7 +153,7 @@ func (p *Policy) RecordBatch(now time.Time, batch AppliedBatch) (totalDuration t
 		p.speed.recordOtherBatch(cost, totalDuration)
 		return totalDuration, false
 	}
-	minDuration := max(p.config.getNominalInterval(), expectedRoundTrips*batch.RoundTrip)
+	minDuration := max(NominalInterval, p.config.BatchInterval, expectedRoundTrips*batch.RoundTrip)
 	expectedDuration := p.speed.estimateDuration(cost, minDuration, p.GetTargetDuration())
 	return totalDuration, p.speed.recordOwnBatch(duration-batch.MarginOverrun, expectedDuration)
 }
