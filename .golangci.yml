@@ -42,7 +42,7 @@ linters:
               pkg: github.com/corvane-pay/cairn
               desc: imports point downward only
         formats:
-          files: ["**/internal/{protocol,protocol/accumulator,protocol/merkle,protocol/protocoltest,replica/timing}/*.go", "!$test"]
+          files: ["**/internal/{protocol,protocol/accumulator,protocol/merkle,protocol/protocoltest,protocol/v4,replica/timing}/*.go", "!$test"]
           list-mode: lax
           allow:
             - github.com/corvane-pay/cairn/internal/cpucache$
@@ -68,6 +68,21 @@ linters:
               desc: pure state machines do no I/O
             - pkg: net
               desc: pure state machines do no I/O
+        version-4:
+          files: ["**/internal/ledger/v4/**/*.go", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/corvane-pay/cairn/internal/cpucache$
+            - github.com/corvane-pay/cairn/internal/multihash$
+            - github.com/corvane-pay/cairn/internal/ring$
+            - github.com/corvane-pay/cairn/internal/protocol
+            - github.com/corvane-pay/cairn/internal/ledger/v4/
+          deny:
+            - *other-packages
+            - pkg: os
+              desc: version 4's libraries do no I/O
+            - pkg: net
+              desc: version 4's libraries do no I/O
         operator-formats:
           files: ["**/internal/{clientlib/apitls,lab/fault,lab/loadhistory,node/access,node/admin,node/budget,node/config,node/health,node/trace,ops/netdir,ops/table}/*.go", "!$test"]
           list-mode: lax
@@ -285,7 +300,8 @@ linters:
             - "**/internal/**/*.go"
             - "!$test"
             - "!**/internal/{async,cpucache,hostdial,lab/cputime,multihash,node/clock,node/eventloop,node/hugepage,protocol/codec,ring,version}/*.go"
-            - "!**/internal/{protocol,protocol/accumulator,protocol/merkle,protocol/protocoltest,replica/timing}/*.go"
+            - "!**/internal/{protocol,protocol/accumulator,protocol/merkle,protocol/protocoltest,protocol/v4,replica/timing}/*.go"
+            - "!**/internal/ledger/v4/**/*.go"
             - "!**/internal/{ledger/chain,replica/consensus}/*.go"
             - "!**/internal/{clientlib/apitls,lab/fault,lab/loadhistory,node/access,node/admin,node/budget,node/config,node/health,node/trace,ops/netdir,ops/table}/*.go"
             - "!**/internal/{ledger/genesis,node/peer,storage,storage/history,storage/historystore}/*.go"
@@ -305,7 +321,7 @@ linters:
     generated: strict
     rules:
       - linters: [forbidigo]
-        path-except: internal/(protocol/|replica/|ledger/(chain/)?[^/]+$)
+        path-except: internal/(protocol/|replica/|ledger/v4/|ledger/(chain/)?[^/]+$)
       # Code that writes checks Close explicitly; a deferred Close releases a reader or a lock.
       - linters: [errcheck]
         source: ^\s*defer .*Close\(\)$
