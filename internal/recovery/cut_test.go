@@ -1,0 +1,87 @@
+package recovery
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+func newPrefix(length uint64) Prefix { return Prefix{length, protocol.Hash{byte(length)}} }
+
+func newCommittee(epoch protocol.Epoch) Committee {
+	return Committee{epoch, protocol.Hash{byte(epoch)}}
+}
+
+// newConsistentEvidence returns two cold partitions. The admin partition 0 has switched to epoch 2, and has sent 9 messages.
+func newConsistentEvidence() *Evidence {
+	source := &Tip{
+		Height: 50, Committee: newCommittee(2), Consumed: make([]Prefix, 2),
+		Outgoing: []Outgoing{1: {Acknowledged: newPrefix(3), Sent: newPrefix(9), Proven: []Prefix{newPrefix(5)}}},
+		Change:   &CommitteeChange{Previous: newCommittee(1), Next: newCommittee(2), ReadinessHeights: []protocol.BatchHeight{40, 40}},
+	}
+	destination := &Tip{Height: 40, Committee: newCommittee(1), Outgoing: make([]Outgoing, 2), Consumed: []Prefix{newPrefix(5), {}}}
+	return &Evidence{FaultLimit: 1, ChecksCut: true, Partitions: []Partition{{Own: StateSettled, Tip: source}, {Own: StateSettled, Tip: destination}}}
+}
+
+func TestCutCheckNamesThePartitionThatHasLostSomething(t *testing.T) {
+	for name, test := range map[string]struct {
+		alterTips func(source, destination *Tip)
+		expected  Decision
+	}{
+		"consistent":          {func(_, _ *Tip) {}, Decision{Cause: CauseSettled}},
+		"everything consumed": {func(_, d *Tip) { d.Consumed[0] = newPrefix(9) }, Decision{Cause: CauseSettled}},
+		"everything acked":    {func(_, d *Tip) { d.Consumed[0] = newPrefix(3) }, Decision{Cause: CauseSettled}},
+		"lost debit":          {func(_, d *Tip) { d.Consumed[0] = newPrefix(10) }, Decision{CauseInconsistentStream, 0}},
+		"lost credit":         {func(_, d *Tip) { d.Consumed[0] = newPrefix(2) }, Decision{CauseInconsistentStream, 1}},
+		"replaced messages":   {func(_, d *Tip) { d.Consumed[0].Accumulator[1] = 1 }, Decision{CauseInconsistentStream, 0}},
+		"unproven prefix":     {func(s, _ *Tip) { s.Outgoing[1].Proven = nil }, Decision{CauseMissingTip, 0}},
+		"lost change":         {func(_, d *Tip) { d.Committee = newCommittee(3) }, Decision{CauseInconsistentCommittee, 0}},
+		"replaced change":     {func(_, d *Tip) { d.Committee.Hash[1] = 1 }, Decision{CauseInconsistentCommittee, 0}},
+		"lost epoch switch":   {func(_, d *Tip) { d.Committee = newCommittee(0) }, Decision{CauseInconsistentCommittee, 1}},
+		"lost readiness":      {func(_, d *Tip) { d.Height-- }, Decision{CauseInconsistentCommittee, 1}},
+		"no admin partition":  {func(s, _ *Tip) { s.Change = nil }, Decision{CauseMissingTip, 0}},
+		"malformed tip":       {func(_, d *Tip) { d.Consumed = nil }, Decision{CauseMissingTip, 1}},
+		"discarded tip": {func(s, d *Tip) {
+			s.Generation++
+			d.Consumed[0] = newPrefix(10)
+		}, Decision{CauseMissingTip, 1}},
+	} {
+		evidence := newConsistentEvidence()
+		test.alterTips(evidence.Partitions[0].Tip, evidence.Partitions[1].Tip)
+		require.Equal(t, test.expected, Decide(evidence), name)
+	}
+}
+
+func TestOldTipOfARunningPartitionProvesNoLoss(t *testing.T) {
+	evidence := newConsistentEvidence()
+	evidence.Partitions[1].Tip.Consumed[0] = newPrefix(2)
+	evidence.Partitions[1].Members[StatePassed] = 2
+	require.Equal(t, Decision{CauseMissingTip, 1}, Decide(evidence))
+
+	evidence.IsRunning = true
+	require.Equal(t, Continue, Decide(evidence).GetAction())
+}
+
+func TestMemberBelievesItsOwnValidatorOrMoreThanFMembers(t *testing.T) {
+	for name, test := range map[string]struct {
+		other                      Partition
+		expectedCold, expectedWarm Cause
+	}{
+		"silence":              {Partition{}, CausePartitionUnknown, CauseSettled},
+		"own node":             {Partition{Own: StateSettled}, CauseSettled, CauseSettled},
+		"f settled":            {Partition{Members: Reports{StatePassed: 1}}, CausePartitionUnknown, CauseSettled},
+		"f+1 settled":          {Partition{Members: Reports{StateSettled: 1, StatePassed: 1}}, CauseSettled, CauseSettled},
+		"f refuse":             {Partition{Own: StateSettled, Members: Reports{StateRefused: 1}}, CauseSettled, CauseSettled},
+		"f+1 refuse":           {Partition{Own: StatePassed, Members: Reports{StateRefused: 2}}, CausePartitionRefused, CausePartitionRefused},
+		"f+1 unsettled":        {Partition{Members: Reports{StateRefused: 1, StateInDoubt: 1}}, CausePartitionInDoubt, CausePartitionInDoubt},
+		"own node refuses":     {Partition{Own: StateRefused, Members: Reports{StateSettled: 3}}, CausePartitionRefused, CausePartitionRefused},
+		"own node is isolated": {Partition{Own: StateInDoubt, Members: Reports{StatePassed: 2}}, CauseSettled, CauseSettled},
+	} {
+		evidence := &Evidence{FaultLimit: 1, Partitions: []Partition{{Own: StateSettled}, test.other}}
+		require.Equal(t, test.expectedCold, Decide(evidence).Cause, name)
+		evidence.Partitions[0].Members[StatePassed] = 2
+		require.Equal(t, test.expectedWarm, Decide(evidence).Cause, name)
+	}
+}
