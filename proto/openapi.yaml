@@ -2951,6 +2951,12 @@ components:
           description: |-
             Identifies the committee of consensus.epoch. Nodes with equal epochs and different values follow different histories.
              It is empty if the node does not know that committee, and from earlier releases.
+        recoveryCause:
+          type: string
+          title: recovery_cause
+          description: |-
+            The result of the recovery rule: "settled", or why the node waits or needs a resume statement, such as "no_intact_log"
+             or "partition_refused". docs/internals/recovery.md lists the values. It is empty from earlier releases.
         logWriteUs:
           type:
             - integer

@@ -12,6 +12,56 @@ import (
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
+// statementState is how far a replica has applied the resume statements of its verifier.
+type statementState struct {
+	verifier *protocol.Verifier
+	// listCertificates returns the certificates that the replica relies on. Some may be nil.
+	listCertificates func() []*protocol.Certificate
+	// savedCount is the number of statements that are durable.
+	savedCount int
+	// firstServedHeader is the tip at which the replica began to receive messages, or nil.
+	// initialCount is the number of statements that the verifier had then.
+	firstServedHeader *protocol.Header
+	initialCount      int
+}
+
+func (s *statementState) recordServedHeader(header *protocol.Header) {
+	if s.firstServedHeader == nil {
+		s.firstServedHeader, s.initialCount = header, len(s.verifier.ListResumeStatements())
+	}
+}
+
+// hasDiscardedState reports whether a resume statement discards a batch or a committee change that
+// the replica knows, or may discard the batch of a message that it has received from another partition.
+func (s *statementState) hasDiscardedState() bool {
+	statements := s.verifier.ListResumeStatements()
+	if len(statements) == 0 {
+		return false
+	}
+	if first := s.firstServedHeader; first != nil && slices.ContainsFunc(statements[s.initialCount:],
+		func(statement *protocol.ResumeStatement) bool { return first.Timestamp < statement.NotBefore }) {
+		return true
+	}
+	known := s.listCertificates()
+	for _, change := range s.verifier.ListEpochChanges(max(s.verifier.LatestEpoch().Epoch, 1) - 1) {
+		known = append(known, change.Certificate)
+	}
+	return slices.ContainsFunc(known, func(certificate *protocol.Certificate) bool {
+		return certificate != nil && s.verifier.CheckBatchRetained(&certificate.Header) != nil
+	})
+}
+
+// ReportDiscardedState calls report, on the replica's loop, if hasDiscardedState. Only RemoveDiscardedBatches, a new Verifier
+// and a new Replica end that. It also works after a failure. The verifier's first savedCount resume statements must be durable.
+func (r *Replica) ReportDiscardedState(savedCount int, report func()) {
+	r.config.Loop.Post(func() {
+		r.recovery.statements.savedCount = savedCount
+		if r.recovery.statements.hasDiscardedState() {
+			report()
+		}
+	})
+}
+
 // FindEarliestStateHeight returns the lowest batch after which the replica could rebuild the state without a peer.
 // It is safe for concurrent use.
 func (r *Replica) FindEarliestStateHeight() (height protocol.BatchHeight, hasState bool) {

@@ -32,10 +32,10 @@ func (r *Replica) dispatchMessage(from protocol.PublicKey, lane peer.Lane, paylo
 		r.handleCheckpointRequest(from, content)
 	case *siblingReport:
 		r.handleSiblingReport(from, content)
-	case *runningQuery:
-		r.handleRunningQuery(from, content)
-	case *runningAnswer:
-		r.handleRunningAnswer(from, content)
+	case *stateQuery:
+		r.recovery.handleQuery(from, content)
+	case *stateAnswer:
+		r.recovery.handleAnswer(from, content)
 	case *pauseRequest:
 		r.pauses.handleRequest(from, content, r.config.Loop.Now())
 	case *catchup.Request:

@@ -42,6 +42,7 @@ func (r *Replica) runTask(task func()) {
 		r.continueRecordCheck()
 	}
 	for hasProgress := true; hasProgress && r.failure == nil; {
+		r.recovery.followMachine()
 		r.castVote()
 		r.processOutput()
 		hasProgress = r.processRequest()
@@ -55,7 +56,9 @@ func (r *Replica) runTask(task func()) {
 		}
 		r.continueStartup()
 		r.reportFence()
-		r.updateSiblings()
+		if r.isParticipating() {
+			r.recovery.statements.recordServedHeader(&r.follower.applied.Header)
+		}
 		r.fetchMissingBatches()
 		r.updateProposalPause()
 		r.log.Flush()

@@ -130,7 +130,7 @@ func (r *Replica) isRecordDiscarded(record *consensus.ProgressRecord) bool {
 // describeFenceDelay is consensus.Config.DescribeFenceDelay.
 func (r *Replica) describeFenceDelay(highest *protocol.Header, hasRunningMembers bool) string {
 	now := r.config.Loop.Now()
-	if partition, isAwaited := r.findAwaitedSibling(); isAwaited && highest.Height > 0 && !hasRunningMembers {
+	if partition, isAwaited := r.recovery.siblings.findAwaitedNode(); isAwaited && highest.Height > 0 && !hasRunningMembers {
 		return fmt.Sprintf("every member has restarted, and this validator's node of partition %d may have hosted this partition later", partition)
 	}
 	for check := &r.recordCheck; check != nil; check = check.next {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/recovery"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
@@ -40,8 +41,10 @@ func (s *siblingMock) Send(to protocol.PublicKey, partition protocol.PartitionID
 	}
 	content, _ := decodeMessage(payload)
 	if report, isReport := content.(*siblingReport); isReport && lane == peer.LaneReplica && report.expectsReply && !s.isDown {
-		reply := &siblingReport{partition: 1, continuation: consensus.ContinuationAllowed, unhostedRecord: s.record}
-		reply.hasPassedFence = s.isRunning && report.hasPassedFence
+		reply := &siblingReport{partition: 1, state: recovery.StateSettled, unhostedRecord: s.record}
+		if s.isRunning && report.state == recovery.StatePassed {
+			reply.state = recovery.StatePassed
+		}
 		s.testNode.Send(to, 0, lane, encodeMessage(kindSiblingReport, reply))
 	}
 }
@@ -101,16 +104,24 @@ func TestSiblingsDelayOnlyARestartOfEveryMember(t *testing.T) {
 		siblings[member.self].isDown = true
 		member.restartProcess()
 	}
-	c.RunFor(n.options.Consensus.LongFenceGrace)
+	height := n.log.NextHeight()
+	isAdvancing := func() bool {
+		return c.RunUntil(3*n.options.Consensus.LongFenceGrace, func() bool { return n.log.NextHeight() > height+1 })
+	}
+	require.False(t, isAdvancing(), "no timeout replaces the other partition's report")
+	require.Equal(t, recovery.CausePartitionUnknown, n.Status().RecoveryCause)
+	siblings[c.nodes[2].self].isDown = false
+	require.False(t, isAdvancing(), "one member may be faulty")
+	siblings[c.nodes[3].self].isDown = false
 	c.waitUntilReady()
 }
 
 func TestRunningPartitionConfirmsNothingWhileAnotherMayHaveLostBatches(t *testing.T) {
 	c, siblings := launchWithSiblings(t)
-	report := func(continuation consensus.Continuation, nodes ...*testNode) {
+	report := func(state recovery.State, nodes ...*testNode) {
 		for _, n := range nodes {
 			siblings[n.self].isDown = true
-			n.Send(n.self, 0, peer.LaneReplica, encodeMessage(kindSiblingReport, &siblingReport{partition: 1, continuation: continuation}))
+			n.Send(n.self, 0, peer.LaneReplica, encodeMessage(kindSiblingReport, &siblingReport{partition: 1, state: state}))
 		}
 		c.RunFor(time.Second)
 	}
@@ -119,11 +130,11 @@ func TestRunningPartitionConfirmsNothingWhileAnotherMayHaveLostBatches(t *testin
 		height := n.log.NextHeight()
 		return c.RunUntil(10*time.Second, func() bool { return n.log.NextHeight() > height+1 })
 	}
-	report(consensus.ContinuationInDoubt, c.nodes[3])
+	report(recovery.StateInDoubt, c.nodes[3])
 	require.True(t, isAdvancing(), "one member is in doubt")
-	report(consensus.ContinuationInDoubt, c.nodes[2:]...)
+	report(recovery.StateInDoubt, c.nodes[2:]...)
 	require.False(t, isAdvancing())
-	report(consensus.ContinuationAllowed, c.nodes...)
+	report(recovery.StateSettled, c.nodes...)
 	require.True(t, isAdvancing())
 }
 
@@ -137,7 +148,7 @@ func TestRestartDoesNotHideThatTheRecordOfASiblingWasReplaced(t *testing.T) {
 	c.RunFor(5 * time.Second)
 	replaced := c.nodes[0].progress.Record
 	for index, n := range c.nodes {
-		siblings[n.self].record, siblings[n.self].isDown = &replaced, true
+		siblings[n.self].isDown = index < 2 // The others, which have no record yet, report that their partition is settled.
 		images[index]()
 		n.restartProcess()
 	}
@@ -146,7 +157,7 @@ func TestRestartDoesNotHideThatTheRecordOfASiblingWasReplaced(t *testing.T) {
 
 	for range 2 {
 		for _, n := range c.nodes {
-			siblings[n.self].isDown = false
+			siblings[n.self].record, siblings[n.self].isDown = &replaced, false
 			n.restartProcess()
 		}
 		require.False(t, c.RunUntil(virtualTimeout, func() bool { return c.nodes[0].Status().Serving }))

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/replica/consensus"
+	"github.com/corvane-pay/cairn/internal/recovery"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
@@ -34,7 +34,9 @@ func TestChainThatIsRepairedBeforeTheVoteNeedsValidSignatures(t *testing.T) {
 			c.waitUntil("refused chain", func() bool { return !voter.ledger.IsRunning(payer) })
 
 			// A sibling's report suspends the votes, but not the validation.
-			voter.siblings.reports = append(voter.siblings.reports, receivedSiblingReport{siblingReport{continuation: consensus.ContinuationRefused}, c.Now()})
+			siblings := &voter.recovery.siblings
+			siblings.reports = append(siblings.reports, receivedSiblingReport{siblingReport{state: recovery.StateRefused}, c.Now()})
+			voter.recovery.updateDecision()
 			transfer := c.newTransfer(payer, 2, 0)
 			if isForged {
 				transfer.Signature[0]++
@@ -53,7 +55,8 @@ func TestChainThatIsRepairedBeforeTheVoteNeedsValidSignatures(t *testing.T) {
 			sender.isDropping = false
 			c.waitUntil("repaired chain", func() bool { return voter.ledger.IsRunning(payer) })
 			require.Zero(t, voter.machine.Status().Position.Round)
-			voter.siblings.reports = voter.siblings.reports[:1]
+			siblings.reports = siblings.reports[:1]
+			voter.recovery.updateDecision()
 
 			c.RunFor(time.Second)
 			if isForged {

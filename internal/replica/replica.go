@@ -57,7 +57,7 @@ type Replica struct {
 	checkpoints checkpointRequests
 	retention   retentionState
 	space       spaceState
-	siblings    siblingState
+	recovery    *recoveryMonitor
 	recordCheck recordCheck
 	traffic     Traffic
 	subscribers []*subscriber
@@ -93,8 +93,9 @@ func New(config Config) (*Replica, error) {
 	r.registry = delivery.NewRegistry(config.Verifier, r.self, r.sendDeliveryMessage)
 	r.startup.storeLoop.Loop = config.Loop
 	r.policy = r.newPolicy()
-	r.siblings = siblingState{reports: make([]receivedSiblingReport, r.network.PartitionCount), startTime: config.Loop.Now()}
-	r.siblings.evidence = make([]runningEvidence, r.network.PartitionCount)
+	r.recovery = newRecoveryMonitor(&r.config, func() []*protocol.Certificate {
+		return []*protocol.Certificate{r.machine.HighestCertificate(), r.follower.machineTip, r.log.Tip(), r.startup.pivot}
+	})
 	r.signatures = signatureStage{loop: gate, verifier: config.Verifier, onJobDone: func() { r.runTask(func() {}) }}
 	r.mempool, r.queue.peerBytes = r.newMempool(), map[protocol.PublicKey]int{}
 	r.catchUp = r.newCatchUp()
@@ -109,6 +110,7 @@ func New(config Config) (*Replica, error) {
 	if err := r.recoverLog(); err != nil {
 		return nil, fmt.Errorf("recover partition %d: %w", config.Partition, err)
 	}
+	r.recovery.attachMachine(r.machine)
 	r.space.isPruningPending.Store(true)
 	r.publishStatus()
 	return r, nil
@@ -134,8 +136,7 @@ func (r *Replica) runMaintenance() {
 	}
 	r.acceptOutgoingEpoch()
 	r.pollEpochs()
-	r.pollSiblings()
-	r.pollRunningPartitions()
+	r.recovery.pollPartitions()
 	r.announceIntactRanges()
 	r.expireArchiveReports()
 	r.refiller.continueRefill()

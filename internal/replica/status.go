@@ -8,6 +8,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/ledger"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/recovery"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
 	"github.com/corvane-pay/cairn/internal/replica/delivery"
 	"github.com/corvane-pay/cairn/internal/replica/statesync"
@@ -61,6 +62,8 @@ type Status struct {
 	Restore   statesync.Progress
 	Traffic   Traffic
 
+	// RecoveryCause is the result of the recovery rule: for this partition in consensus.FenceQuerying, and then for all.
+	RecoveryCause recovery.Cause
 	// Err says why the partition is stopped, or cannot proceed without an operator.
 	Err error
 }
@@ -116,7 +119,7 @@ func (r *Replica) publishStatus() {
 	if status.Err == nil {
 		status.Err = r.checkTrustRootProven()
 	}
-	r.describeSuspension(status)
+	r.recovery.describeSuspension(status)
 	r.recordProgress(status, r.status.Load())
 	r.status.Store(status)
 }

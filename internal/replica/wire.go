@@ -34,8 +34,10 @@ const (
 	kindPauseRequest
 	kindSiblingReport
 	kindCommitteeNotice
-	kindRunningQuery
-	kindRunningAnswer
+	_ // An earlier release uses these two.
+	_
+	kindStateQuery
+	kindStateAnswer
 )
 
 type message interface {
@@ -57,10 +59,10 @@ func decodeMessage(payload []byte) (message, error) {
 		content = &pauseRequest{}
 	case kindSiblingReport:
 		content = &siblingReport{}
-	case kindRunningQuery:
-		content = &runningQuery{}
-	case kindRunningAnswer:
-		content = &runningAnswer{}
+	case kindStateQuery:
+		content = &stateQuery{}
+	case kindStateAnswer:
+		content = &stateAnswer{}
 	case kindCheckpointRequest:
 		content = &checkpointRequest{}
 	case kindBatchRequest:

@@ -13,9 +13,9 @@ import (
 	"github.com/corvane-pay/cairn/internal/lab/localnet"
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
 	"github.com/corvane-pay/cairn/internal/node/config"
-	"github.com/corvane-pay/cairn/internal/ops/audit"
 	"github.com/corvane-pay/cairn/internal/ops/netclient"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/recovery"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 	"github.com/corvane-pay/cairn/test/harness"
 )
@@ -259,14 +259,13 @@ func TestRestartOfEveryNodeNeedsNoStore(t *testing.T) {
 	require.Equal(t, balance+1, n.payAcrossPartitions())
 }
 
-// It is expected to fail, and passes while the bug shows. See journal/bug-unequal-uploads-change-supply.md.
-func TestKnownBugPartitionThatRunsFromItsImagesBeforeAnotherRefusesChangesTheSupply(t *testing.T) {
+func TestPartitionOnItsImagesWaitsForAnotherThatStartsLate(t *testing.T) {
 	n, storePath := launchWithDirectoryStore(t, func(spec *testnet.Spec) {
 		spec.NodesPerValidator = 2
 		spec.Config.Testing.InternalOptions = map[string]any{"replica": map[string]any{"consensus": map[string]any{"long_fence_grace": "2s"}}}
 	})
 	payerNodes, recipientNodes := n.splitNodes(1)
-	n.payAcrossPartitions()
+	keptBalance := n.payAcrossPartitions()
 	deleteLaterSegments := n.saveStoredEnd(storePath, n.client.Network().PartitionOf(1))
 	restoreImages := n.saveMachineImages()
 	n.payAcrossPartitions()
@@ -275,11 +274,14 @@ func TestKnownBugPartitionThatRunsFromItsImagesBeforeAnotherRefusesChangesTheSup
 	deleteLaterSegments()
 
 	require.NoError(t, n.Start(n.NewContext(), slices.Concat(payerNodes, n.ListArchiveNodes())))
-	n.WaitUntilReady(payerNodes)
+	for _, node := range payerNodes { // This cause follows the end of every grace period.
+		n.waitUntil(func() bool {
+			status, err := n.client.GetNodeStatus(n.NewContext(), netclient.ConvertNode(node.BuildEntry()))
+			return err == nil && len(status.Partitions) > 0 && status.Partitions[0].RecoveryCause == string(recovery.CausePartitionUnknown)
+		})
+	}
 	require.NoError(t, n.Start(n.NewContext(), recipientNodes))
 	n.resumeFromStore()
 
-	report, err := audit.Run(n.NewContext(), n.Directory, audit.Options{})
-	require.NoError(t, err)
-	require.ErrorContains(t, report.Err(), "conservation", "the bug is fixed: require a clean audit")
+	n.requireConsistentLedger(keptBalance)
 }

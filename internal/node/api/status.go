@@ -68,6 +68,7 @@ func describeReplica(status *replica.Status, now time.Time) *cairnv1.PartitionSt
 	if status.Applied != nil {
 		described.BatchTimestampMs, described.ReplayFrom = int64(status.Applied.Header.Timestamp), uint64(status.Applied.Header.ReplayFrom)
 	}
+	described.RecoveryCause = string(status.RecoveryCause)
 	if status.Err != nil {
 		described.Failure = status.Err.Error()
 	}

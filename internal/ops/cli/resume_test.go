@@ -12,7 +12,8 @@ import (
 
 func TestRecoveryIDIsComparedWithAnUnappliedBatch(t *testing.T) {
 	status := &cairnv1.NodeStatus{Partitions: []*cairnv1.PartitionStatus{{
-		BatchHeight: 466, BatchTimestampMs: 1, Failure: "no member's log is intact", Consensus: &cairnv1.ConsensusStatus{CertifiedHeight: 600, Fence: "querying"},
+		BatchHeight: 466, BatchTimestampMs: 1, Failure: "no member's log is intact", RecoveryCause: "no_intact_log",
+		Consensus: &cairnv1.ConsensusStatus{CertifiedHeight: 600, Fence: "querying"},
 		Log: &cairnv1.LogStatus{LastBatchHeight: 600},
 	}}}
 	survey := &netstatus.Survey{Committee: &protocol.EpochRecord{Members: []protocol.Member{{}}}, PartitionCount: 1, Nodes: []netstatus.NodeReport{{Status: status}}}
@@ -31,7 +32,7 @@ func newWaitingSurvey(partitionCount int) *netstatus.Survey {
 	status := &cairnv1.NodeStatus{}
 	for partition := range uint32(partitionCount) {
 		status.Partitions = append(status.Partitions, &cairnv1.PartitionStatus{
-			Partition: partition, BatchHeight: 100, BatchTimestampMs: 1, Failure: "no member's log is intact",
+			Partition: partition, BatchHeight: 100, BatchTimestampMs: 1, Failure: "no member's log is intact", RecoveryCause: "no_intact_log",
 			Log: &cairnv1.LogStatus{LastBatchHeight: 100}, Consensus: &cairnv1.ConsensusStatus{CertifiedHeight: 100, Fence: "querying"},
 		})
 	}
@@ -53,7 +54,8 @@ func TestRecoveryIDStaysValidAfterOnePartitionHasResumed(t *testing.T) {
 	all, err := selectResumeBatches(survey, "")
 	require.NoError(t, err)
 	partitions := survey.Nodes[0].Status.Partitions
-	partitions[0].Failure, partitions[0].Consensus = "", &cairnv1.ConsensusStatus{Intact: true, Fence: "passed"}
+	partitions[0].Failure, partitions[0].RecoveryCause = "", "settled"
+	partitions[0].Consensus = &cairnv1.ConsensusStatus{Intact: true, Fence: "passed"}
 	partitions[1].Log.StoredBatchHeight = new(uint64(100))
 
 	for _, recoveryID := range []string{computeRecoveryID(all), ""} {

@@ -3,13 +3,17 @@ package netstatus
 import (
 	"errors"
 	"fmt"
-	"strings"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/recovery"
 )
 
-// queryingFence is the ConsensusStatus.Fence of a node that may sign nothing.
-const queryingFence = "querying"
+// The values of ConsensusStatus.Fence, in the order in which a node reaches them.
+const (
+	queryingFence = "querying"
+	waitingFence  = "waiting"
+	passedFence   = "passed"
+)
 
 // ErrUnappliedBatch reports that the height of a partition's last batch is known, but not yet its timestamp.
 var ErrUnappliedBatch = errors.New("no node has applied it yet")
@@ -18,6 +22,9 @@ var ErrUnappliedBatch = errors.New("no node has applied it yet")
 // statement. It fails if there is no such partition, or if one of those batches is in doubt.
 // With ErrUnappliedBatch it still returns every height.
 func (s *Survey) ListResumeBatches() ([]protocol.KnownBatch, error) {
+	if err := s.checkCausesReported(); err != nil {
+		return nil, err
+	}
 	var batches []protocol.KnownBatch
 	var unappliedErr error
 	for partition := range s.PartitionCount {
@@ -54,14 +61,27 @@ func (s *Survey) IsFromHistoryStore(batch protocol.KnownBatch) bool {
 	return hasStore && !hasIntactHolder
 }
 
-// isUnwitnessed reports whether the members of the partition of batch know its last batch only from a node outside the committee.
-func (s *Survey) isUnwitnessed(batch protocol.KnownBatch) bool {
-	for _, status := range s.iterateReplicas(int(batch.Partition)) {
-		if strings.Contains(status.Failure, unwitnessedFailure) {
-			return true
+// isCold reports whether at most f members of partition have passed their fences. It has then certified nothing since they restarted.
+func (s *Survey) isCold(partition int) bool {
+	answers := recovery.Answers{FaultLimit: s.Committee.FaultLimit()}
+	for report, status := range s.iterateReplicas(partition) {
+		if _, isMember := s.Committee.FindMember(report.Node.Key); isMember && status.Consensus.GetFence() == passedFence {
+			answers.PassedCount++
 		}
 	}
-	return false
+	return !answers.IsRunning()
+}
+
+// checkCausesReported returns an error if a member has a failure whose type is unknown.
+func (s *Survey) checkCausesReported() error {
+	for partition := range s.PartitionCount {
+		for report, status := range s.iterateReplicas(partition) {
+			if _, isMember := s.Committee.FindMember(report.Node.Key); isMember && status.Failure != "" && status.RecoveryCause == "" {
+				return fmt.Errorf("%s runs an earlier release, which does not report why partition %d waits: upgrade that node", report.Node.Name, partition)
+			}
+		}
+	}
+	return nil
 }
 
 // HasIntactLog reports whether any member or archive has kept the log of any partition.
@@ -101,7 +121,7 @@ func (s *Survey) isRunning(partition int) bool {
 		}
 		if status.Consensus.GetFence() != queryingFence {
 			establishedCount++
-		} else if strings.Contains(status.Failure, `"cairn resume"`) {
+		} else if recovery.Cause(status.RecoveryCause).IsOwnRefusal() {
 			hasRefusal = true
 		}
 	}

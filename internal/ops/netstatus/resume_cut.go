@@ -6,13 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/recovery"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -25,13 +25,7 @@ const (
 	recoveryLogBatchCount     = 16
 	maxConcurrentDescriptions = 64
 
-	// waitingFence is the ConsensusStatus.Fence of a node that has established its fence, but has not passed it.
-	waitingFence = "waiting"
-	// suspendedFailure is the text of replica.ErrPartitionSuspended.
-	suspendedFailure = "voting is suspended until another partition can resume"
-	// unwitnessedFailure is the text of consensus.unwitnessedBatchCause.
-	unwitnessedFailure = "no member has logged the last known batch before its restart"
-	rollbackRemedy     = `bring back a disk with the lost batch, or rebuild the network with "cairn archive recover"`
+	rollbackRemedy = `bring back a disk with the lost batch, or rebuild the network with "cairn archive recover"`
 )
 
 // recoveryLog is what one reachable node holds of one partition.
@@ -188,8 +182,8 @@ func (s *ResumeSurvey) listCutSources(ctx context.Context, lastBatches []protoco
 		source.ReadBatch = s.newBatchReader(ctx, protocol.PartitionID(partition))
 		if last, isSuspended := s.findSuspendedBatch(protocol.PartitionID(partition)); isSuspended && source.IsRunning {
 			appendLockedBatch(source, s.findLockedBatch(last))
-			// Machine images look intact, and show only in a partition whose store or archive is ahead of them.
-			source.MayBeRolledBack = slices.ContainsFunc(lastBatches, s.IsFromHistoryStore) || slices.ContainsFunc(lastBatches, s.isUnwitnessed)
+			// Machine images look intact, so any partition that has not stayed up may run on them.
+			source.MayBeRolledBack = s.isCold(partition) || slices.ContainsFunc(lastBatches, s.IsFromHistoryStore)
 		}
 	}
 	// A waiting partition may have certified another batch than its locked one, unless a statement has chosen that.
@@ -266,7 +260,7 @@ func (s *ResumeSurvey) isLockExcluded(log *recoveryLog) bool {
 func (s *ResumeSurvey) findSuspendedBatch(partition protocol.PartitionID) (last protocol.KnownBatch, isSuspended bool) {
 	suspendedCount := 0
 	for _, log := range s.logs[partition] {
-		if _, isMember := s.Committee.FindMember(log.node.Key); isMember && strings.Contains(log.status.Failure, suspendedFailure) {
+		if _, isMember := s.Committee.FindMember(log.node.Key); isMember && recovery.Cause(log.status.RecoveryCause).IsSuspension() {
 			suspendedCount++
 		}
 		if height := protocol.BatchHeight(log.status.BatchHeight); height > last.Height && log.status.BatchTimestampMs != 0 {

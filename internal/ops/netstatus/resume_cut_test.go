@@ -9,6 +9,7 @@ import (
 
 	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/recovery"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -35,7 +36,8 @@ func newLockedBatch(round protocol.Round, timestamp protocol.Timestamp) *protoco
 func newSuspendedSurvey(base *Survey) *ResumeSurvey {
 	survey := &ResumeSurvey{Survey: base, logs: make([][]*recoveryLog, 1)}
 	for report, status := range survey.iterateReplicas(0) {
-		status.BatchHeight, status.BatchTimestampMs, status.Failure, status.Consensus.CertifiedHeight = 100, 1, suspendedFailure, 100
+		status.BatchHeight, status.BatchTimestampMs, status.Consensus.CertifiedHeight = 100, 1, 100
+		status.Failure, status.RecoveryCause = "suspended", string(recovery.CausePartitionRefused)
 		survey.logs[0] = append(survey.logs[0], &recoveryLog{node: report.Node, status: status, description: &cairnv1.GetRecoveryLogResponse{}})
 	}
 	return survey
@@ -172,7 +174,7 @@ func TestValidatorOutsideTheCommitteeMustReportItsLogOfALostPartition(t *testing
 	survey.Nodes = append(survey.Nodes, NodeReport{Node: outsider, Err: context.DeadlineExceeded})
 	require.NoError(t, survey.checkNoLaterBatch(last), "the partition is only suspended")
 	for _, log := range survey.logs[0] {
-		log.status.Failure = "no member's log is intact"
+		log.status.RecoveryCause = string(recovery.CauseNoIntactLog)
 	}
 	require.ErrorContains(t, survey.checkNoLaterBatch(last), "outsider has not answered")
 	survey.logs[0][0].description.LostDiskKeys = []string{outsider.Key.String()}
@@ -197,7 +199,7 @@ func TestAcceptedStatementIsRefusedOnceAQuorumHasLostItsDisksAgain(t *testing.T)
 func newWaitingSurvey() *ResumeSurvey {
 	survey := newSuspendedSurvey(newHealthySurvey(4))
 	for _, log := range survey.logs[0] {
-		log.status.Consensus.Fence, log.status.Failure = queryingFence, "the state may be old"
+		log.status.Consensus.Fence, log.status.RecoveryCause = queryingFence, string(recovery.CauseRecordedBatchLost)
 	}
 	return survey
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/recovery"
 )
 
 func TestIsFromHistoryStore(t *testing.T) {
@@ -30,15 +31,15 @@ func TestIsFromHistoryStore(t *testing.T) {
 }
 
 func TestOneRefusingMemberNeedsAResumeStatementUnlessOthersCanAdopt(t *testing.T) {
-	const refusal = `the state may be old: give up any later batch with "cairn resume"`
+	const refusal = recovery.CauseNoCurrentRecord
 	for name, test := range map[string]struct {
 		intactCount int
-		failure     string
+		cause       recovery.Cause
 		isListed    bool
 	}{
 		"f intact members":   {1, refusal, true},
 		"f+1 intact members": {2, refusal, false},
-		"another failure":    {1, "no space left on device", false},
+		"another failure":    {1, recovery.CauseMissingAnswers, false},
 	} {
 		survey := newHealthySurvey(4)
 		for index := range 4 {
@@ -47,7 +48,7 @@ func TestOneRefusingMemberNeedsAResumeStatementUnlessOthersCanAdopt(t *testing.T
 			status.Consensus.Fence, status.Consensus.Intact = "waiting", index < test.intactCount
 		}
 		refusing := getPartition(survey, 3)
-		refusing.Consensus.Fence, refusing.Failure = queryingFence, test.failure
+		refusing.Consensus.Fence, refusing.Failure, refusing.RecoveryCause = queryingFence, "any text", string(test.cause)
 		batches, err := survey.ListResumeBatches()
 		if !test.isListed {
 			require.ErrorContains(t, err, "no node waits for a resume statement", name)
@@ -56,4 +57,13 @@ func TestOneRefusingMemberNeedsAResumeStatementUnlessOthersCanAdopt(t *testing.T
 		require.NoError(t, err, name)
 		require.Equal(t, []protocol.KnownBatch{{Height: 100, Timestamp: 1}}, batches, name)
 	}
+}
+
+func TestNoStatementIsProposedWhileAMemberReportsAFailureWithoutItsCause(t *testing.T) {
+	survey := newHealthySurvey(4)
+	getPartition(survey, 3).Failure = "voting is suspended until another partition can resume"
+
+	_, err := survey.ListResumeBatches()
+
+	require.ErrorContains(t, err, "runs an earlier release")
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/recovery"
 )
 
 // successorGraceFactor, times ShortFenceGrace, covers a heartbeat interval, a redial delay and a handshake.
@@ -44,16 +45,17 @@ type fence struct {
 	// storedEnd is the batch of SetStoredEnd, or a zero record.
 	storedEnd ProgressRecord
 
-	// tipTime is when the node reached its tip.
-	tipTime                  time.Time
 	queryTime, broadcastTime time.Time
 	// sufficientTime is when the answers became sufficient, or zero.
 	sufficientTime time.Time
 	firstLaunch    bool
 	// delayCause is the latest result of Config.DescribeFenceDelay for sufficient answers.
 	delayCause string
-	// err is why sufficient answers do not establish the fence.
-	err error
+	// err is why sufficient answers do not establish the fence, and cause its type.
+	err   error
+	cause recovery.Cause
+	// isHeld is the argument of HoldFence.
+	isHeld bool
 	// awaitedHeight is the highest height that a peer needs certified to pass its fence.
 	awaitedHeight protocol.BatchHeight
 }
@@ -69,6 +71,8 @@ type peerAnswer struct {
 // answerSummary summarizes the answers of one committee.
 type answerSummary struct {
 	sufficient bool
+	// counts is that of the committee that owns the highest position.
+	counts recovery.Answers
 	// confirmed reports that all members answered, or f+1 that passed their own fence.
 	confirmed bool
 	// fewIntact reports that at most f of the members that answered are intact.
@@ -109,7 +113,10 @@ func newFence(shared *view, locks *lockSet, timeouts *timeoutSet) fence {
 
 func (f *fence) startEpoch() { f.nonces = make([]Nonce, len(f.committee.keys)) }
 
-func (f *fence) startHeight() { f.adopted, f.tipTime = false, f.now }
+func (f *fence) startHeight() {
+	f.adopted = false
+	f.saveWitnessedEpochEnd()
+}
 
 func (f *fence) startRound() { f.unlocked = protocol.MemberSet{} }
 
@@ -124,12 +131,10 @@ func (f *fence) isDiskLost(peer protocol.PublicKey) bool {
 	return statement != nil && protocol.NewTimestamp(f.now) <= statement.NotAfter && f.highest.Header.Height > 0
 }
 
-// summarizeAnswers judges the answers of record's members, this node included. A
-// set is sufficient if it has every member, or a quorum with f+1 intact members.
-// At most f members did not sign a certificate, so f+1 intact ones include a signer.
+// summarizeAnswers judges the answers of record's members, this node included.
 func (f *fence) summarizeAnswers(record *protocol.EpochRecord, getAnswer func(member int) peerAnswer) answerSummary {
 	var summary answerSummary
-	intactCount, passedCount := 0, 0
+	counts := &summary.counts
 	for index, member := range record.Members {
 		answer := peerAnswer{received: true, intact: f.intact}
 		if member.Key != f.key {
@@ -139,19 +144,19 @@ func (f *fence) summarizeAnswers(record *protocol.EpochRecord, getAnswer func(me
 			summary.missing = append(summary.missing, member.Key)
 		}
 		if answer.intact {
-			intactCount++
+			counts.IntactCount++
 		}
 		if answer.passed {
-			passedCount++
+			counts.PassedCount++
 		}
 		summary.anyAuthorized = summary.anyAuthorized || answer.authorized
 	}
-	faultLimit := record.FaultLimit()
-	summary.sufficient = len(summary.missing) == 0 || len(summary.missing) <= faultLimit && intactCount > faultLimit
-	summary.confirmed = len(summary.missing) == 0 || passedCount > faultLimit
-	summary.fewIntact = intactCount <= faultLimit
-	summary.anyIntact = intactCount > 0
-	summary.anyPassed = passedCount > 0
+	counts.FaultLimit, counts.MissingCount = record.FaultLimit(), len(summary.missing)
+	summary.sufficient = counts.IsSufficient()
+	summary.confirmed = counts.MissingCount == 0 || counts.IsRunning()
+	summary.fewIntact = counts.HasFewIntact()
+	summary.anyIntact = counts.IntactCount > 0
+	summary.anyPassed = counts.PassedCount > 0
 	return summary
 }
 
@@ -174,6 +179,9 @@ func (f *fence) summarizeFenceAnswers() answerSummary {
 			continue
 		}
 		summary := f.summarizeAnswers(record, func(member int) peerAnswer { return f.answers[record.Members[member].Key] })
+		if epoch == first {
+			total.counts = summary.counts
+		}
 		total.sufficient = total.sufficient && summary.sufficient
 		total.confirmed = total.confirmed && summary.confirmed
 		total.fewIntact = total.fewIntact || summary.fewIntact
@@ -285,6 +293,7 @@ func (f *fence) establishFence() bool {
 	}
 	f.state = FenceWaiting
 	f.firstLaunch = firstLaunch
+	f.saveWitnessedEpochEnd()
 	f.answers, f.progress.peerRecords, f.progress.peerLocks = nil, nil, nil
 	return true
 }
@@ -416,9 +425,13 @@ func (f *fence) adoptLock() bool {
 	if !f.needsAdoption() || !f.summarizeTimeouts().sufficient {
 		return false
 	}
+	passesFence := f.position.Height > f.proven.Height
+	if passesFence && f.isHeld {
+		return false
+	}
 	f.adopted = true
 	f.counters.LockAdoptions++
-	if f.position.Height > f.proven.Height {
+	if passesFence {
 		f.passFence()
 	}
 	return true

@@ -22,6 +22,15 @@ func (m *Machine) IsBatchAwaited() bool {
 	return m.position.Height <= m.fence.awaitedHeight || m.fence.awaitsBatch() || m.leadership.isHandoverDue()
 }
 
+// HoldFence keeps the node from passing its fence until the partition has certified a batch beyond it, or until a call with
+// false. A member that waits for other partitions needs that, because those that start later take a passed fence for permission.
+func (m *Machine) HoldFence(now time.Time, isHeld bool) {
+	if isHeld != m.fence.isHeld {
+		m.fence.isHeld = isHeld
+		m.Tick(now)
+	}
+}
+
 // AddLostDiskStatement verifies statement. While it is valid, it counts as the
 // non-intact fence answer and timeout of the member or archive that it names.
 func (m *Machine) AddLostDiskStatement(now time.Time, statement *protocol.LostDiskStatement) error {

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -131,13 +130,6 @@ type progressCheck struct {
 	// lockedHashes holds the header hashes of the recorded batches that have a verified lock.
 	lockedHashes []protocol.Hash
 }
-
-// oldStateError is an ErrResumeStatementRequired that does not depend on every log being lost.
-type oldStateError string
-
-func (e oldStateError) Error() string { return string(e) }
-
-func (oldStateError) Unwrap() error { return ErrResumeStatementRequired }
 
 // ShouldRecordBatch reports whether the batch at height, once it is durable, must replace the node's
 // ProgressRecord before the driver applies it. A batch below the fence height may be below an earlier incarnation's last.
@@ -302,57 +294,4 @@ func (f *fence) findLostPeerRecord() (latest ProgressRecord) {
 		}
 	}
 	return latest
-}
-
-// describeOldState returns why the node cannot rule out a certified batch above the highest
-// known one, or "". summary is sufficient.
-func (f *fence) describeOldState(summary *answerSummary) string {
-	progress := &f.progress
-	record := &progress.Record
-	isRecordCurrent := record.Height > 0 && !progress.WasUnhosted && !progress.IsOutdated && !progress.isRecordAdopted && progress.Err == nil
-	recorder := "this node"
-	if progress.isRecordAdopted {
-		recorder = "another node of this validator"
-	}
-	switch peerRecord := f.findLostPeerRecord(); {
-	case progress.isRecordReplaced && f.isRecordedBatchLost():
-		return fmt.Sprintf("%s once logged batch %s, which the other nodes have replaced (if they are running, audit the loss, then delete "+
-			"this partition's progress file beside key_file and restart)", recorder, protocol.KnownBatch{Height: record.Height, Timestamp: record.Timestamp})
-	case f.isRecordedBatchLost() && record.Epoch > f.highest.Header.NextEpoch():
-		return fmt.Sprintf("%s once logged batch %s in epoch %d, but its peers are in epoch %d (check that the nodes file lists the current committee)",
-			recorder, protocol.KnownBatch{Height: record.Height, Timestamp: record.Timestamp}, record.Epoch, f.highest.Header.NextEpoch())
-	case f.isRecordedBatchLost():
-		return fmt.Sprintf("%s once logged batch %s, which no node has now", recorder, protocol.KnownBatch{Height: record.Height, Timestamp: record.Timestamp})
-	case peerRecord.Height > 0:
-		return fmt.Sprintf("a peer once logged batch %s, which no node has now", protocol.NewKnownBatch(&peerRecord.Certificate.Header))
-	case summary.fewIntact && !summary.anyPassed && !f.intact && !isRecordCurrent:
-		// The intact members may have stopped long before the others lost their logs.
-		return "at most f members are intact, none has stayed up, this node has no current progress record"
-	case f.isHighestOnlyStored(summary):
-		return "an archive's last batch is from a history store, whose partitions can end at different times"
-	}
-	return f.describeMissingWitness(summary)
-}
-
-// checkContinuation returns an error unless the node may continue after the highest known batch.
-// summary is sufficient. usesAuthorization reports that the result depends on the resumeGuard.
-func (f *fence) checkContinuation(summary *answerSummary) (usesAuthorization bool, err error) {
-	highest := &f.highest.Header
-	hasLog := highest.Height > 0 && (summary.anyIntact || f.progress.isRolledBack)
-	cause := f.describeOldState(summary)
-	if hasLog && cause == "" {
-		return false, nil
-	}
-	// A peer's authorization to complete a launch gives up no batch.
-	isPeerAuthorized := summary.anyAuthorized && (highest.Height > launchBatchCount || !f.isRecordedBatchLost() && f.findLostPeerRecord().Height == 0)
-	err = f.checkAuthorization(isPeerAuthorized)
-	if err == nil && highest.Height == 0 && f.progress.Err != nil {
-		return true, fmt.Errorf("partition %d: refusing to start from genesis, because the node could not recognize a second launch: %w",
-			highest.Partition, f.progress.Err)
-	}
-	if err != nil && hasLog {
-		err = oldStateError(fmt.Sprintf(`partition %d: the state may be old: %s, and the last known batch is %s: `+
-			`bring back a later disk, or give up any later batch with "cairn resume"`, highest.Partition, cause, protocol.NewKnownBatch(highest)))
-	}
-	return true, err
 }

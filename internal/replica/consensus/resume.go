@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/recovery"
 )
 
 var (
@@ -19,9 +20,6 @@ var (
 	// highest known certificate is the last one.
 	ErrResumeStatementRequired = errors.New("no member's log is intact")
 )
-
-// launchBatchCount is the number of batches that a first launch certifies before its members are intact.
-const launchBatchCount = 1
 
 // resumeGuard decides whether a committee without an intact member may sign. Such a
 // committee cannot know what it has certified before, so it needs an authorization:
@@ -50,7 +48,7 @@ func newResumeGuard(config *Config, recovered *Recovered) resumeGuard {
 	guard := resumeGuard{launchDeadline: config.LaunchDeadline, hasLaunched: config.LaunchDeadline == 0}
 	if len(recovered.VotingState) > 0 && !recovered.Damaged {
 		// The node has signed with this log, so it may complete an interrupted first launch.
-		guard.authorizedHeight = launchBatchCount
+		guard.authorizedHeight = recovery.LaunchBatchCount
 	}
 	return guard
 }
@@ -97,7 +95,7 @@ func (f *fence) claimsAuthorization() bool {
 // one can claim it, so it needs a statement that this node has verified. Members become intact one batch after that.
 func (f *fence) isPeerClaimCovered() bool {
 	highest, verifier := &f.highest.Header, f.config.Verifier
-	return highest.Height <= launchBatchCount || slices.ContainsFunc(verifier.ListResumeStatements(), func(statement *protocol.ResumeStatement) bool {
+	return highest.Height <= recovery.LaunchBatchCount || slices.ContainsFunc(verifier.ListResumeStatements(), func(statement *protocol.ResumeStatement) bool {
 		named, found := statement.FindBatch(highest.Partition)
 		return found && protocol.NewTimestamp(f.now) <= statement.NotAfter &&
 			(f.namesLastBatch(statement) || named.Height+1 == highest.Height && verifier.CheckBatchRetained(highest) == nil)
@@ -176,38 +174,27 @@ func (f *fence) isDirectoryNewerThan(statement *protocol.ResumeStatement) bool {
 	return f.progress.DirectoryTime > statement.NotBefore
 }
 
-// Continuation says whether a partition can continue after its highest known batch.
-type Continuation uint8
-
-// The values of Continuation. They are sent between a validator's nodes.
-const (
-	// ContinuationUnknown means that the fence has no result.
-	ContinuationUnknown Continuation = iota
-	// ContinuationInDoubt means that the fence lacks answers, and that this node has lost its log.
-	ContinuationInDoubt
-	// ContinuationRefused means that the partition may have lost batches, and that no resume statement gives them up.
-	ContinuationRefused
-	// ContinuationAllowed means that the partition runs or has lost no batch, or that a valid statement names its last one.
-	ContinuationAllowed
-)
-
-// GetContinuation returns what the other partitions must know of the fence.
-func (m *Machine) GetContinuation() Continuation {
+// GetRecoveryState returns what the other partitions must know of the fence.
+func (m *Machine) GetRecoveryState() recovery.State {
 	switch fence := &m.fence; {
-	case fence.state != FenceQuerying || !fence.sufficientTime.IsZero() && fence.delayCause == "" || fence.guard.hasRunningMembers:
-		return ContinuationAllowed
-	case errors.Is(fence.err, ErrResumeStatementRequired):
-		for _, statement := range m.config.Verifier.ListResumeStatements() {
-			if fence.namesLastBatch(statement) && protocol.NewTimestamp(m.now) <= statement.NotAfter &&
-				!fence.hasLostBatchAfter(statement) && !fence.isDirectoryNewerThan(statement) {
-				return ContinuationAllowed
-			}
-		}
-		return ContinuationRefused
-	case fence.err == nil && !fence.intact:
-		return ContinuationInDoubt
+	case fence.state == FencePassed:
+		return recovery.StatePassed
+	case fence.state == FenceWaiting || fence.guard.hasRunningMembers:
+		return recovery.StateSettled
+	case errors.Is(fence.err, ErrResumeStatementRequired) && slices.ContainsFunc(m.config.Verifier.ListResumeStatements(), fence.isLossGivenUp):
+		return recovery.StateSettled
+	case fence.err != nil:
+		return recovery.StateRefused
+	case !fence.intact && fence.sufficientTime.IsZero():
+		return recovery.StateInDoubt
 	}
-	return ContinuationUnknown
+	return recovery.StateUnknown
+}
+
+// isLossGivenUp reports whether statement is valid, names the last batch, and is later than every loss that the node knows.
+func (f *fence) isLossGivenUp(statement *protocol.ResumeStatement) bool {
+	return f.namesLastBatch(statement) && protocol.NewTimestamp(f.now) <= statement.NotAfter &&
+		!f.hasLostBatchAfter(statement) && !f.isDirectoryNewerThan(statement)
 }
 
 // PublishRecordedCertificate adopts and broadcasts the certificate of the node's progress record, if its batch is the locked
@@ -248,13 +235,14 @@ func (m *Machine) recordRunningMembers() {
 	if m.fence.state != FenceQuerying {
 		return
 	}
-	committee, passedCount := m.config.Verifier.LatestEpoch(), 0
+	committee := m.config.Verifier.LatestEpoch()
+	answers := recovery.Answers{FaultLimit: committee.FaultLimit()}
 	for _, member := range committee.Members {
 		if m.fence.answers[member.Key].passed {
-			passedCount++
+			answers.PassedCount++
 		}
 	}
-	m.fence.guard.hasRunningMembers = passedCount > committee.FaultLimit()
+	m.fence.guard.hasRunningMembers = answers.IsRunning()
 }
 
 // conflictDelayIntervals is the number of report intervals for which a starting node waits for a statement that explains a conflict.

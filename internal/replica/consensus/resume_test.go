@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/recovery"
 )
 
 func (c *cluster) signResumeStatement(batches ...protocol.KnownBatch) *protocol.ResumeStatement {
@@ -183,13 +184,13 @@ func TestStatementDoesNotCoverASecondLossAfterTheSameBatch(t *testing.T) {
 	machine := members[0].machine
 	require.Equal(t, lastBatch, protocol.NewKnownBatch(&machine.highest.Header))
 	machine.config.Verifier.AcceptResumeStatement(statement) // The validator's other nodes have kept it.
-	require.Equal(t, ContinuationRefused, machine.GetContinuation())
+	require.Equal(t, recovery.StateRefused, machine.GetRecoveryState())
 	require.ErrorContains(t, machine.AddResumeStatement(c.now, statement), "needs a new statement")
 
 	machine.config.Verifier.AcceptResumeStatement(c.signResumeStatement(lastBatch))
-	require.Equal(t, ContinuationAllowed, machine.GetContinuation())
+	require.Equal(t, recovery.StateSettled, machine.GetRecoveryState())
 	machine.Tick(c.now.Add(2 * time.Hour))
-	require.Equal(t, ContinuationRefused, machine.GetContinuation(), "the statement has expired")
+	require.Equal(t, recovery.StateRefused, machine.GetRecoveryState(), "the statement has expired")
 }
 
 func TestReturningDiskMakesTheResumeStatementUnnecessary(t *testing.T) {
@@ -249,14 +250,14 @@ func TestStatementDoesNotCoverASecondLossWithoutProgressRecords(t *testing.T) {
 	require.ErrorIs(t, machine.Err(), ErrResumeStatementRequired)
 	machine.config.Verifier.AcceptResumeStatement(statement) // The validator's other nodes have kept it.
 
-	require.Equal(t, ContinuationRefused, machine.GetContinuation())
+	require.Equal(t, recovery.StateRefused, machine.GetRecoveryState())
 	require.ErrorContains(t, machine.AddResumeStatement(c.now, statement), "data directory is newer than the resume statement")
 	machine.fence.state = FenceWaiting // The state of a wiped member beside a running survivor.
 	require.ErrorContains(t, machine.CheckResumeStatement(c.now, statement), "data directory is newer than the resume statement")
 	machine.fence.state = FenceQuerying
 
 	require.NoError(t, machine.AddResumeStatement(c.now, c.signResumeStatement(statement.Batches...)))
-	require.Equal(t, ContinuationAllowed, machine.GetContinuation())
+	require.Equal(t, recovery.StateSettled, machine.GetRecoveryState())
 }
 
 func TestStatementKeepsOnlyTheLockedBatchThatItNames(t *testing.T) {
@@ -377,5 +378,5 @@ func TestStatementAuthorizesNoMemberOnceItsLockedBatchIsLost(t *testing.T) {
 		require.NoError(t, n.machine.AddResumeStatement(c.now, statement))
 	}
 	c.requireWaitForResumeStatement(t, members)
-	require.Equal(t, ContinuationRefused, members[0].machine.GetContinuation())
+	require.Equal(t, recovery.StateRefused, members[0].machine.GetRecoveryState())
 }

@@ -114,7 +114,7 @@ func TestMembersKeepRefusingAStoredEndWhoseCertificatePrecedesTheArchivesNextAns
 		c.transmitPayload(archive, n, encodeMessage(&commitMessage{*storedEnd}))
 	}
 
-	c.requireOldStateRefusal(t, members, unwitnessedBatchCause)
+	c.requireOldStateRefusal(t, members, noWitnessMessage)
 	c.filter = nil
 	c.requireResume(t)
 }

@@ -3,6 +3,7 @@ package consensus
 import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/recovery"
 )
 
 // votingState is what must be durable before a signature leaves the node.
@@ -67,7 +68,7 @@ func (m *Machine) getVotingState() *votingState {
 	if m.locks.lock != nil {
 		state.lock = m.locks.lock.Certificate
 	}
-	if height := m.fence.guard.authorizedHeight; !state.intact && height > launchBatchCount {
+	if height := m.fence.guard.authorizedHeight; !state.intact && height > recovery.LaunchBatchCount {
 		state.authorizedHeight = height
 	}
 	return &state

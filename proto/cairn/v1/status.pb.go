@@ -413,6 +413,9 @@ type PartitionStatus struct {
 	// Identifies the committee of consensus.epoch. Nodes with equal epochs and different values follow different histories.
 	// It is empty if the node does not know that committee, and from earlier releases.
 	CommitteeFingerprint string `protobuf:"bytes,47,opt,name=committee_fingerprint,json=committeeFingerprint,proto3" json:"committee_fingerprint,omitempty"`
+	// The result of the recovery rule: "settled", or why the node waits or needs a resume statement, such as "no_intact_log"
+	// or "partition_refused". docs/internals/recovery.md lists the values. It is empty from earlier releases.
+	RecoveryCause string `protobuf:"bytes,70,opt,name=recovery_cause,json=recoveryCause,proto3" json:"recovery_cause,omitempty"`
 	// The typical time of a write to the log, with its fsync, in the last 8 seconds; 0 if unknown.
 	LogWriteUs int64 `protobuf:"varint,60,opt,name=log_write_us,json=logWriteUs,proto3" json:"log_write_us,omitempty"`
 	// Likewise, the time to execute, check and apply a batch of another leader.
@@ -566,6 +569,13 @@ func (x *PartitionStatus) GetHasRecentEquivocation() bool {
 func (x *PartitionStatus) GetCommitteeFingerprint() string {
 	if x != nil {
 		return x.CommitteeFingerprint
+	}
+	return ""
+}
+
+func (x *PartitionStatus) GetRecoveryCause() string {
+	if x != nil {
+		return x.RecoveryCause
 	}
 	return ""
 }
@@ -1595,7 +1605,7 @@ const file_cairn_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"busy_share\x18\x03 \x01(\x01R\tbusyShare\x12!\n" +
 	"\fstolen_share\x18\x04 \x01(\x01R\vstolenShare\x12'\n" +
-	"\x0fthrottled_cores\x18\x05 \x01(\x01R\x0ethrottledCores\"\xfb\x05\n" +
+	"\x0fthrottled_cores\x18\x05 \x01(\x01R\x0ethrottledCores\"\xa2\x06\n" +
 	"\x0fPartitionStatus\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05phase\x18\x02 \x01(\tR\x05phase\x12\x14\n" +
@@ -1616,7 +1626,8 @@ const file_cairn_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"stalled_ms\x18\x1e \x01(\x03R\tstalledMs\x126\n" +
 	"\x17has_recent_equivocation\x18\x1f \x01(\bR\x15hasRecentEquivocation\x123\n" +
-	"\x15committee_fingerprint\x18/ \x01(\tR\x14committeeFingerprint\x12 \n" +
+	"\x15committee_fingerprint\x18/ \x01(\tR\x14committeeFingerprint\x12%\n" +
+	"\x0erecovery_cause\x18F \x01(\tR\rrecoveryCause\x12 \n" +
 	"\flog_write_us\x18< \x01(\x03R\n" +
 	"logWriteUs\x12%\n" +
 	"\x0ecomputation_us\x18= \x01(\x03R\rcomputationUs\"|\n" +

@@ -9,7 +9,10 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
+	"github.com/corvane-pay/cairn/internal/recovery"
 )
+
+const noWitnessMessage = "no member has logged the last known batch before its restart"
 
 // launchOneOfTwoPartitions is launchClusterWithArchive for a network that has a second partition.
 func launchOneOfTwoPartitions(t *testing.T) (c *cluster, members []*node, archive *node) {
@@ -44,7 +47,7 @@ func TestRestoredMembersRefuseAnArchivesEndThatNoneHasRecorded(t *testing.T) {
 			for range 2 { // The members' logs have the archive's batches at the second start.
 				c.killAllNodes()
 				c.startStoppedNodes()
-				c.requireOldStateRefusal(t, members, unwitnessedBatchCause)
+				c.requireOldStateRefusal(t, members, noWitnessMessage)
 				require.Equal(t, archive.disk.getHeight(), members[0].disk.getHeight())
 			}
 
@@ -53,23 +56,29 @@ func TestRestoredMembersRefuseAnArchivesEndThatNoneHasRecorded(t *testing.T) {
 	}
 }
 
-func TestRestoredMembersContinueFromAnArchivesEndThatOneHasRecorded(t *testing.T) {
+func TestRestoredMembersContinueFromAnArchivesEndThatMoreThanFHaveRecorded(t *testing.T) {
 	t.Parallel()
-	c, members, archive := launchOneOfTwoPartitions(t)
-	backups := c.createBackups()
-	require.True(t, c.runBatches(20, 5*time.Second))
-	c.waitUntilStored(t, archive)
-	c.killAllNodes()
-	for index, n := range members {
-		n.disk = backups[index]
-		if index > 0 {
-			n.progress = Progress{}
+	for _, recordCount := range []int{1, 2} {
+		c, members, archive := launchOneOfTwoPartitions(t)
+		backups := c.createBackups()
+		require.True(t, c.runBatches(20, 5*time.Second))
+		c.waitUntilStored(t, archive)
+		c.killAllNodes()
+		for index, n := range members {
+			n.disk = backups[index]
+			if index >= recordCount {
+				n.progress = Progress{}
+			}
+		}
+
+		c.startStoppedNodes()
+
+		if recordCount == 1 {
+			c.requireOldStateRefusal(t, members, noWitnessMessage)
+		} else {
+			require.NoError(t, c.runUntilVoting(5*time.Second))
 		}
 	}
-
-	c.startStoppedNodes()
-
-	require.NoError(t, c.runUntilVoting(5*time.Second))
 }
 
 func TestPowerLossNeedsNeitherRecordsNorAStatement(t *testing.T) {
@@ -140,7 +149,7 @@ func TestCertificateWithoutABodyDoesNotHideARollback(t *testing.T) {
 			}
 
 			c.requireOldStateRefusal(t, members, "no intact member has the last known batch")
-			require.Equal(t, ContinuationRefused, members[3].machine.GetContinuation())
+			require.Equal(t, recovery.StateRefused, members[3].machine.GetRecoveryState())
 
 			index := slices.IndexFunc(laterDisks, func(later disk) bool { return later.getHeight() == c.certifiedHeight || len(later.bodies) > 0 })
 			members[index].restartWithDisk(laterDisks[index])

@@ -1,0 +1,230 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/node/peer"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/recovery"
+	"github.com/corvane-pay/cairn/internal/replica/consensus"
+)
+
+// ErrPartitionSuspended reports that a member casts no votes because another partition needs governance.
+var ErrPartitionSuspended = errors.New("voting is suspended until another partition can resume")
+
+// stateLifetimeIntervals is the number of maintenance intervals for which a relayed recovery.State counts.
+const stateLifetimeIntervals = 3
+
+// stateQuery asks a member what its validator's nodes report of each partition. queryTime is from the sender's clock.
+type stateQuery struct{ queryTime protocol.Timestamp }
+
+func (m *stateQuery) AppendTo(buffer []byte) []byte { return codec.AppendInt64(buffer, m.queryTime) }
+
+func (m *stateQuery) Decode(reader *codec.Reader) {
+	m.queryTime = protocol.Timestamp(reader.ReadInt64())
+}
+
+// stateAnswer repeats a stateQuery. states is indexed by partition.
+type stateAnswer struct {
+	stateQuery
+	states []recovery.State
+}
+
+func (m *stateAnswer) AppendTo(buffer []byte) []byte {
+	return codec.AppendUvarints(m.stateQuery.AppendTo(buffer), m.states)
+}
+
+func (m *stateAnswer) Decode(reader *codec.Reader) {
+	m.stateQuery.Decode(reader)
+	m.states = codec.ReadUvarints[recovery.State](reader, protocol.MaxPartitions)
+}
+
+// recoveryMonitor collects the evidence for recovery.Decide, and says whether the replica may vote. It learns of the other
+// partitions from its siblings, and from the other members' siblings through those members. A replica that votes sends nothing.
+// See docs/internals/recovery.md.
+type recoveryMonitor struct {
+	config     *Config
+	machine    *consensus.Machine
+	siblings   siblingSet
+	statements statementState
+	// answers holds the latest answer of each member.
+	answers  map[protocol.PublicKey]*stateAnswer
+	decision recovery.Decision
+	// sentState is that of the latest report to all siblings.
+	sentState recovery.State
+	// hasPolledSiblings reports that a member's query has caused a poll in this maintenance interval.
+	hasPolledSiblings bool
+}
+
+// newRecoveryMonitor returns a monitor that needs attachMachine. listCertificates is statementState.listCertificates.
+func newRecoveryMonitor(config *Config, listCertificates func() []*protocol.Certificate) *recoveryMonitor {
+	m := &recoveryMonitor{
+		config:     config,
+		statements: statementState{verifier: config.Verifier, listCertificates: listCertificates},
+		answers:    map[protocol.PublicKey]*stateAnswer{},
+	}
+	reports := make([]receivedSiblingReport, config.Verifier.Network().PartitionCount)
+	m.siblings = siblingSet{config: config, statements: &m.statements, reports: reports, startTime: config.Loop.Now()}
+	return m
+}
+
+func (m *recoveryMonitor) attachMachine(machine *consensus.Machine) {
+	m.machine, m.siblings.machine = machine, machine
+	m.updateDecision()
+}
+
+func (m *recoveryMonitor) isCurrent(reportTime time.Time) bool {
+	return m.config.Loop.Now().Sub(reportTime).Abs() < stateLifetimeIntervals*m.config.Options.MaintenanceInterval
+}
+
+// listCurrentStates returns stateAnswer.states.
+func (m *recoveryMonitor) listCurrentStates() []recovery.State {
+	states := make([]recovery.State, len(m.siblings.reports))
+	for partition := range states {
+		if report := &m.siblings.reports[partition]; m.isCurrent(report.receiveTime) {
+			states[partition] = report.state
+		}
+	}
+	states[m.config.Partition] = m.machine.GetRecoveryState()
+	return states
+}
+
+func (m *recoveryMonitor) collectEvidence() *recovery.Evidence {
+	committee, self := m.config.Verifier.LatestEpoch(), m.config.Partition
+	evidence := &recovery.Evidence{Self: self, IsRunning: m.machine.IsPartitionRunning(), FaultLimit: committee.FaultLimit()}
+	for partition := range m.siblings.reports {
+		evidence.Partitions = append(evidence.Partitions, recovery.Partition{Own: m.siblings.reports[partition].state})
+	}
+	// The signing fence enforces the judgement of the replica's own partition. Of that one, only passed fences count here.
+	evidence.Partitions[self].Own = recovery.StateSettled
+	for _, member := range committee.Members {
+		var states []recovery.State
+		if answer := m.answers[member.Key]; member.Key == m.config.Signer.PublicKey() {
+			states = m.listCurrentStates()
+		} else if answer != nil && m.isCurrent(answer.queryTime.Time()) {
+			states = answer.states
+		}
+		for partition, state := range states {
+			if partition != int(self) || state == recovery.StatePassed {
+				evidence.Partitions[partition].Members.Add(state)
+			}
+		}
+	}
+	return evidence
+}
+
+func (m *recoveryMonitor) updateDecision() {
+	if m.config.Archive {
+		m.decision = recovery.Decision{Cause: recovery.CauseSettled}
+		return
+	}
+	evidence := m.collectEvidence()
+	for partition := range m.siblings.reports {
+		// The objection of a silent sibling ends only when its partition is seen to run.
+		report := &m.siblings.reports[partition]
+		if report.state.IsUnsettled() && !m.isCurrent(report.receiveTime) && evidence.Partitions[partition].Members.IsRunning(evidence.FaultLimit) {
+			report.state = recovery.StateUnknown
+		}
+	}
+	m.decision = recovery.Decide(evidence)
+	m.machine.HoldFence(m.config.Loop.Now(), evidence.IsCold() && m.decision.GetAction() != recovery.Continue)
+}
+
+// followMachine runs before every vote, so that a restart of all partitions does not wait for pollPartitions.
+func (m *recoveryMonitor) followMachine() {
+	if state := m.machine.GetRecoveryState(); state != m.sentState {
+		m.sentState = state
+		m.siblings.broadcastReport(state != recovery.StatePassed)
+		m.updateDecision()
+	}
+}
+
+// pollPartitions runs once per maintenance interval.
+func (m *recoveryMonitor) pollPartitions() {
+	m.hasPolledSiblings = false
+	m.updateDecision()
+	err, isQuerying := m.checkVoting(), m.machine.Fence() == consensus.FenceQuerying
+	if errors.Is(err, ErrPartitionSuspended) {
+		m.machine.PublishRecordedCertificate(m.config.Loop.Now())
+	}
+	if err != nil || isQuerying {
+		m.siblings.broadcastReport(true)
+	}
+	hasObjection := slices.ContainsFunc(m.siblings.reports, func(report receivedSiblingReport) bool { return report.state.IsUnsettled() })
+	// A cold member that relies on answers must renew them.
+	needsAnswers := err != nil || hasObjection || len(m.answers) > 0 && !m.machine.IsPartitionRunning()
+	if !needsAnswers || isQuerying {
+		clear(m.answers)
+		return
+	}
+	payload := encodeMessage(kindStateQuery, &stateQuery{protocol.NewTimestamp(m.config.Loop.Now())})
+	for _, member := range m.config.Verifier.LatestEpoch().Members {
+		isEarlierRelease := m.config.GetWireVersion != nil && m.config.GetWireVersion(member.Key) == peer.WireVersion3
+		if member.Key != m.config.Signer.PublicKey() && !isEarlierRelease {
+			m.config.Sender.Send(member.Key, m.config.Partition, peer.LaneReplica, payload)
+		}
+	}
+}
+
+// handleQuery also answers a validator outside the latest committee, whose partition may still be in the previous epoch.
+func (m *recoveryMonitor) handleQuery(from protocol.PublicKey, query *stateQuery) {
+	if !m.hasPolledSiblings {
+		m.hasPolledSiblings = true
+		m.siblings.broadcastReport(true)
+	}
+	answer := &stateAnswer{*query, m.listCurrentStates()}
+	m.config.Sender.Send(from, m.config.Partition, peer.LaneReplica, encodeMessage(kindStateAnswer, answer))
+}
+
+func (m *recoveryMonitor) handleAnswer(from protocol.PublicKey, answer *stateAnswer) {
+	_, isMember := m.config.Verifier.LatestEpoch().FindMember(from)
+	if isMember && m.isCurrent(answer.queryTime.Time()) && len(answer.states) == len(m.siblings.reports) {
+		m.answers[from] = answer
+		m.updateDecision()
+	}
+}
+
+// checkVoting returns why the replica must neither propose nor vote, or nil.
+func (m *recoveryMonitor) checkVoting() error {
+	if m.config.Archive || m.machine.HighestCertificate().Header.Height == 0 {
+		return nil
+	}
+	switch partition := m.decision.Partition; {
+	case m.decision.GetAction() == recovery.NeedsGovernance:
+		return fmt.Errorf(`partition %d: %w: partition %d may have lost batches that this one has used: `+
+			`bring back a disk with them, or give them up with "cairn resume"`, m.config.Partition, ErrPartitionSuspended, partition)
+	case m.decision.Cause == recovery.CausePartitionInDoubt:
+		return fmt.Errorf("nodes of partition %d have no intact log, and cannot tell yet whether that partition has lost batches", partition)
+	case m.decision.GetAction() == recovery.Wait:
+		return fmt.Errorf("at most f members have stayed up, and the nodes of partition %d have not reported yet that it has lost no batch", partition)
+	case m.statements.hasDiscardedState():
+		return errors.New("the node must first remove what a recovery has discarded")
+	}
+	return m.siblings.checkStatementsApplied()
+}
+
+// describeSuspension sets status.RecoveryCause, and adds the result of checkVoting for a member that could otherwise vote.
+func (m *recoveryMonitor) describeSuspension(status *Status) {
+	status.RecoveryCause = m.machine.GetRecoveryCause()
+	if !status.Consensus.Member || status.Consensus.Fence == consensus.FenceQuerying || status.Err != nil {
+		return
+	}
+	switch err := m.checkVoting(); {
+	case err == nil:
+		return
+	case errors.Is(err, ErrPartitionSuspended):
+		status.Err = err
+	case len(status.Consensus.WaitingFor) == 0:
+		status.Consensus.WaitingFor, status.Consensus.WaitCause = []protocol.PublicKey{m.config.Signer.PublicKey()}, err.Error()
+	}
+	status.RecoveryCause, status.Consensus.Voting = m.decision.Cause, false
+	if status.Phase == PhaseReady {
+		status.Phase = PhaseFenced
+	}
+}
+
+func (r *Replica) checkSiblings() error { return r.recovery.checkVoting() }
