@@ -42,25 +42,34 @@ const (
 
 func (l *leadership) startEpoch() { l.missRates = make([]float64, len(l.committee.keys)) }
 
-func (l *leadership) startHeight(isTipOwn bool) {
+// startHeight takes the prepare votes that this node has collected at the tip's height, in order of arrival.
+func (l *leadership) startHeight(isTipOwn bool, prepares []protocol.Vote) {
 	l.ownBatchCount++
 	if !isTipOwn {
 		l.ownBatchCount = 0
 	}
-	if l.tip.Header.Epoch != l.committee.epoch || l.tip.Header.Height == 0 {
-		return
+	switch header := &l.tip.Header; {
+	case header.Epoch != l.committee.epoch || header.Height == 0:
+	case header.Leadership.Active.Count() >= l.committee.record.Margin():
+		l.updateMissRates(l.tip.Votes, missWeight)
+	case isTipOwn:
+		// Without spare voters a certificate has the slowest members too, so only its collector can tell them.
+		l.updateMissRates(prepares[:len(prepares)-len(prepares)/3], ownMissWeight)
 	}
+}
+
+func (l *leadership) updateMissRates(promptVotes []protocol.Vote, weight float64) {
 	var signers protocol.MemberSet
-	for _, vote := range l.tip.Votes {
+	for _, vote := range promptVotes {
 		signers.Add(vote.Member)
 	}
 	for member := range protocol.MemberIndex(len(l.missRates)) {
 		if !isActive(&l.tip.Header, member) {
 			continue
 		}
-		l.missRates[member] *= 1 - missWeight
+		l.missRates[member] *= 1 - weight
 		if !signers.Contains(member) {
-			l.missRates[member] += missWeight
+			l.missRates[member] += weight
 		}
 	}
 }

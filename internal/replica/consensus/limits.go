@@ -44,6 +44,8 @@ const (
 	membersPerLeaderChoice = 10
 	// missWeight is the weight of the latest certificate in a member's miss rate.
 	missWeight = 1.0 / 32
+	// ownMissWeight replaces it where only a leader can tell, which has one term to learn from.
+	ownMissWeight = 1.0 / 8
 	// slowMissRate is well above the mean, which is a third. Members below it are equally
 	// good leaders, so the fastest one does not lead every partition.
 	slowMissRate = 0.5

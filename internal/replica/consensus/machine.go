@@ -237,7 +237,7 @@ func (m *Machine) enterHeight(tip *hashedCertificate) {
 		m.activity.inheritActivity()
 	}
 	m.updateMarginRoundTrip()
-	m.leadership.startHeight(proposedHere)
+	m.leadership.startHeight(proposedHere, m.votes.prepares.votes)
 	m.timer.decayTimeout(m.now)
 	m.enterRound(nil)
 }

@@ -91,6 +91,31 @@ func TestSlowMembersDoNotForward(t *testing.T) {
 	}
 }
 
+func TestSlowMembersOfABareQuorumNeitherForwardNorLead(t *testing.T) {
+	t.Parallel()
+	c := launchTreeCluster(t, 16)
+	followers := c.listFollowers()
+	slow := followers[5:8]
+	for _, n := range followers[:5] {
+		n.killProcess()
+	}
+	c.getDelay = func(from, _ *node) time.Duration {
+		if slices.Contains(slow, from) {
+			return 20 * time.Millisecond
+		}
+		return 0
+	}
+	require.True(t, c.runBatches(50, 10*time.Second))
+	leader := c.findLeader().machine
+
+	forwarders := leader.tree.listForwarderCandidates()
+	for _, n := range slow {
+		member := n.machine.committee.self
+		require.GreaterOrEqual(t, slices.Index(forwarders, member), leader.committee.countForwarders())
+		require.Equal(t, rankSlow, leader.leadership.rankMember(member, 0))
+	}
+}
+
 func TestFaultyForwardersCauseNoTimeout(t *testing.T) {
 	t.Parallel()
 	for name, filterCopy := range map[string]func(*proposalMessage) bool{
