@@ -46,6 +46,8 @@ type gap struct {
 	candidates    []candidate
 	unusableCount int
 	data          []byte
+	// isChanged reports that the stream's queue lacks a change of candidates.
+	isChanged bool
 }
 
 // candidate locates a message in gap.data.
@@ -58,7 +60,7 @@ type candidate struct {
 }
 
 func newGap(start, end uint64) *gap {
-	return &gap{start: start, candidates: make([]candidate, end-start), unusableCount: int(end - start)}
+	return &gap{start: start, candidates: make([]candidate, end-start), unusableCount: int(end - start), isChanged: true}
 }
 
 func (g *gap) end() uint64 { return g.start + uint64(len(g.candidates)) }
@@ -90,6 +92,7 @@ func (g *gap) addMessage(message *v4.Message, isProven bool) {
 		if !isEqual {
 			stored.offset, stored.size = uint64(offset), uint32(len(g.data)-offset)
 			stored.sender, stored.isInRecord = message.Sender, newEntry(message).isInRecord
+			g.isChanged = true
 			return
 		}
 	case !isEqual:
@@ -161,28 +164,30 @@ func (s *Set) ListGaps() (gaps []Gap) {
 // RestoreMessages is Rebuilder.AddMessages for the messages of a chain that was repaired after the rebuild.
 // It takes time in proportion to the backlog of the streams whose gaps get a message.
 func (s *Set) RestoreMessages(messages []v4.Message) {
-	var isChanged [protocol.MaxPartitions]bool
 	for index := range messages {
-		isChanged[s.addToGap(&messages[index])] = true
+		s.addToGap(&messages[index])
 	}
 	for partition := range protocol.PartitionID(len(s.peers)) {
-		if isChanged[partition] && s.peers[partition].gap != nil {
-			s.applyGapChanges(partition)
+		if target := &s.peers[partition]; target.gap != nil {
+			s.reloadQueue(partition)
+			s.shortenGap(partition, &target.acked)
 		}
 	}
 }
 
-func (s *Set) addToGap(message *v4.Message) protocol.PartitionID {
-	destination := s.parameters.PartitionOf(message.Recipient)
-	if target := s.peers[destination].gap; target != nil {
+func (s *Set) addToGap(message *v4.Message) {
+	if target := s.peers[s.parameters.PartitionOf(message.Recipient)].gap; target != nil {
 		target.addMessage(message, false)
 	}
-	return destination
 }
 
-// applyGapChanges makes the messages of a gap those of its queue, and verifies them if it can.
-func (s *Set) applyGapChanges(destination protocol.PartitionID) {
+// reloadQueue makes the messages of a gap those of its queue.
+func (s *Set) reloadQueue(destination protocol.PartitionID) {
 	source, target := s.peers[destination].gap, &s.unacked.queues[destination]
+	if !source.isChanged {
+		return
+	}
+	source.isChanged = false
 	previous := *target
 	*target = queue{data: make([]byte, 0, len(source.data))}
 	target.reset(source.start)
@@ -193,7 +198,6 @@ func (s *Set) applyGapChanges(destination protocol.PartitionID) {
 		target.appendContent(source.getContent(stored), linked)
 	}
 	s.unacked.appendQueue(destination, &previous)
-	s.shortenGap(destination, &s.peers[destination].acked)
 }
 
 // shortenGap ends the gap of a stream at base, a certified frontier of it, if the messages from there on lead to
@@ -216,6 +220,7 @@ func (s *Set) shortenGap(destination protocol.PartitionID, base *accumulator.Fro
 			}
 			return
 		}
+		s.reloadQueue(destination)
 		tree.AppendTree(&target.sent)
 		target.sent = *tree
 		source.candidates = source.candidates[:base.Length()-source.start]

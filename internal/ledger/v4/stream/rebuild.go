@@ -112,11 +112,7 @@ func (r *Rebuilder) AddMessages(messages []v4.Message) {
 // and vote even if messages are missing or wrong, which Set.ListGaps reports. r is unusable afterwards.
 func (r *Rebuilder) Finish() *Set {
 	set := r.set
-	for index := range set.peers {
-		if set.peers[index].gap != nil {
-			set.applyGapChanges(protocol.PartitionID(index))
-		}
-	}
+	set.RestoreMessages(nil)
 	r.set = nil
 	return set
 }

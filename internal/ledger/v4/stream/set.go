@@ -29,6 +29,8 @@ type Set struct {
 	// states and peers are indexed by partition.
 	states []v4.StreamState
 	peers  []peer
+	// leaves caches v4.ComputeStreamLeaves, or is nil.
+	leaves []v4.Hash
 	// unacked holds the messages from Acked to Sent.
 	unacked outbox
 	// refunds is entirely in memory, as its messages are.
@@ -99,7 +101,7 @@ func (s *Set) Commit(update *Update) {
 	}
 	copy(s.states, update.states)
 	s.unacked.shrinkSlots()
-	s.refunds = update.refunds
+	s.refunds, s.leaves = update.refunds, nil
 	s.commitCount++
 }
 
