@@ -1,4 +1,4 @@
-# A private key without its prefix is accepted as an owner (open)
+# A private key without its prefix was accepted as an owner
 
 **Found by** an independent model tester, from a documented limit.
 
@@ -16,7 +16,9 @@ documented form of `--owner` in both releases and the only one that other key to
 
 Searching nearby files for the value was rejected on paper: a file with a bare public key has the same content, and a key file can be anywhere.
 
-**Why no complete fix exists.** The command sees only the 32 bytes. For a new key that is in no keyring, both cases have the same input, so any rule that
-accepts bare public keys accepts these too. The choice is between this mistake and the documented interface, and the interface was kept.
+**Fix.** The command sees only the 32 bytes, so any rule that accepts bare public keys accepts these too. A public key now has the prefix `cairn-public-key:`,
+which other key tools can add without a signature. A proof of possession also suffices, so the `.pub` files of earlier releases still work, and so does a member's key that
+`nodes.toml` lists. `keygen` and `chain show` print the prefix, so that their output can be passed on. Stored files and the API keep the bare digits: the network ID
+is a hash of the genesis file, and a program signs the key's bytes itself. The partial fix stays, for a script that puts the prefix before the wrong column.
 
-**Test.** `known/k13_private_key_accepted_as_owner.py` in `test/knownbugs`, expected to fail.
+**Tests.** `TestGenesisRefusesAnOwnerThatMayBeAPrivateKey` and `TestCommitteeCommandsPreventIrreversibleMistakes`.

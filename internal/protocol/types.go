@@ -101,12 +101,13 @@ func (k PublicKey) String() string { return hex.EncodeToString(k[:]) }
 // MarshalText encodes k in hexadecimal.
 func (k PublicKey) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, k[:]), nil }
 
-// UnmarshalText decodes 64 hexadecimal digits.
+// UnmarshalText decodes 64 hexadecimal digits, which PublicKeyPrefix may precede.
 func (k *PublicKey) UnmarshalText(text []byte) error {
 	if bytes.Contains(text, []byte(PrivateKeyPrefix)) {
 		return ErrPrivateKey
 	}
-	return decodeHex("public key", k[:], text)
+	digits, _ := cutPublicKeyPrefix(string(text))
+	return decodeHex("public key", k[:], []byte(digits))
 }
 
 func (s Signature) String() string { return hex.EncodeToString(s[:]) }

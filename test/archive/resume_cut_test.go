@@ -174,9 +174,15 @@ func TestWipedArchiveWithAnEmptyStoreDescribesNoRecoveryLog(t *testing.T) {
 	require.NoError(t, os.RemoveAll(filepath.Join(filepath.Dir(n.loadFiles(archives[0]).Config.KeyFile), config.LaunchDirectory)))
 	require.NoError(t, errors.Join(os.RemoveAll(storePath), os.Mkdir(storePath, 0o700)))
 	require.NoError(t, n.Start(n.NewContext(), archives))
-	n.waitUntil(func() bool {
-		_, err := n.client.ConnectNode(netclient.ConvertNode(archives[0].BuildEntry())).GetRecoveryLog(n.NewContext(), &cairnv1.GetRecoveryLogRequest{})
-		require.Error(t, err)
-		return strings.Contains(err.Error(), "holds no batch")
-	})
+	waitForRefusal := func(expectedCause string) {
+		n.waitUntil(func() bool {
+			_, err := n.client.ConnectNode(netclient.ConvertNode(archives[0].BuildEntry())).GetRecoveryLog(n.NewContext(), &cairnv1.GetRecoveryLogRequest{})
+			require.Error(t, err)
+			return strings.Contains(err.Error(), expectedCause)
+		})
+	}
+	waitForRefusal("is not a history store")
+	_, stderr, exitCode := harness.RunCommand(t.Context(), "archive", "init-store", "file://"+storePath)
+	require.Zero(t, exitCode, stderr)
+	waitForRefusal("holds no batch")
 }

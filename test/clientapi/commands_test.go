@@ -130,7 +130,7 @@ func TestChainCommands(t *testing.T) {
 	})
 	n.requireFailure("chain record get 1 name", "has no record")
 
-	owner := netdir.GenerateKey().NewSigner().PublicKey().String()
+	owner := netdir.GenerateKey().NewSigner().PublicKey().FormatWithPrefix()
 	open := "chain open --file " + writeFile(t, "ID,Owner key,Kind\n600,"+strings.ToUpper(owner)+",Relay\n601,"+owner+",\n")
 	n.requireFailure("chain open --file "+writeFile(t, "id,owner\n600,"+owner+"\n600,"+owner+"\n"), "line 3: chain 600 is also on line 2")
 	n.requireReport(open, 0, `{"opened": 2}`)

@@ -16,9 +16,9 @@ func TestCommandsAndNodesRefuseUnsafeOwnerKeys(t *testing.T) {
 	n := startNetwork(t, nil)
 	service := n.connectNode(n.ListNodes()[0])
 	for cause, key := range map[string]client.PublicKey{"small order": {1}, "not a point": {2}} {
-		n.requireFailure("chain change-owner 5 --owner "+key.String(), cause)
-		n.requireFailure("chain open 500 --owner "+key.String(), cause)
-		n.requireFailure("chain open --file "+writeFile(t, "id,owner\n500,"+strings.ToUpper(key.String())+"\n"), cause)
+		n.requireFailure("chain change-owner 5 --owner "+key.FormatWithPrefix(), cause)
+		n.requireFailure("chain open 500 --owner "+key.FormatWithPrefix(), cause)
+		n.requireFailure("chain open --file "+writeFile(t, "id,owner\n500,"+strings.ToUpper(key.FormatWithPrefix())+"\n"), cause)
 
 		operation := n.signOperation(client.NewChangeOwner(5, key))
 		response, err := service.Submit(n.ctx, &cairnv1.SubmitRequest{Submissions: []*cairnv1.Submission{

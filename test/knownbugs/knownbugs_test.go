@@ -43,8 +43,7 @@ func TestEachKnownBugStillShows(t *testing.T) {
 	executable := filepath.Join(directory, "cairn")
 	output, err := exec.CommandContext(t.Context(), "go", "build", "-o", executable, "../../cmd/cairn").CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	environment := append(os.Environ(), "PYTHONDONTWRITEBYTECODE=1", "CAIRN_PREVIOUS_BINARY="+harness.BuildRelease(t, harness.Version1Commit),
-		"CAIRN_VERSION2_BINARY="+harness.BuildRelease(t, harness.Version2Commit))
+	environment := append(os.Environ(), "PYTHONDONTWRITEBYTECODE=1")
 
 	for _, bug := range knownBugs {
 		t.Run(bug.script, func(t *testing.T) {

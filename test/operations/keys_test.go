@@ -2,9 +2,11 @@ package operations
 
 import (
 	"encoding/hex"
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -38,6 +40,28 @@ func TestGenesisRequiresProofOfPossession(t *testing.T) {
 	for _, flag := range []string{"--governance-keys", "--registrar-key"} {
 		requireFailure(t, "proof of possession", "genesis --total 25 --dry-run", append(f.arguments, flag, digits)...)
 	}
+}
+
+func TestGenesisRefusesAnOwnerThatMayBeAPrivateKey(t *testing.T) {
+	f := newLaunchFixture(t)
+	_, digits := generateAmbiguousKey()
+	f.writeAccounts(t, 2, "3;"+digits+";0;")
+	_, stderr, exitCode := runCommand(t, "genesis --total 25 --dry-run", f.arguments...)
+	require.NotZero(t, exitCode)
+	require.Contains(t, stderr, "line 6: owner: the value may be a private key")
+	require.NotContains(t, stderr, digits)
+
+	// A .pub file of 0e0bb7a has no prefix, but its proof shows that it holds a public key.
+	released := strings.TrimPrefix(requireSuccess(t, "keygen --show", filepath.Join(f.root, "owner.key")), "cairn-public-key:")
+	f.writeAccounts(t, 2, "3;"+strings.TrimSpace(released)+";0;")
+	requireSuccess(t, "genesis --total 25 --dry-run", f.arguments...)
+}
+
+func TestGenesisNeedsFourValidators(t *testing.T) {
+	f := newLaunchFixture(t)
+	f.writeAccounts(t, 2, "")
+	arguments := slices.DeleteFunc(f.arguments, func(argument string) bool { return argument == filepath.Join(f.root, "delta", "entry.toml") })
+	requireFailure(t, "the entries name 3 validators, expected at least 4", "genesis --total 25 --dry-run", arguments...)
 }
 
 func TestGenesisDryRunRefusesForeignCurrencyAndAnExistingNetwork(t *testing.T) {
@@ -90,11 +114,24 @@ func TestCommitteeCommandsPreventIrreversibleMistakes(t *testing.T) {
 		requireFailure(t, "misstates epoch 0", "committee show", path)
 		requireFailure(t, "misstates epoch 0", "committee submit --force", path)
 	})
+	t.Run("an unknown private key without its prefix is no owner or member", func(t *testing.T) {
+		requireFailure(t, "may be a private key", "chain change-owner 5 --owner", digits)
+		requireFailure(t, "may be a private key", "chain open 900000 --owner", digits)
+		requireFailure(t, "may be a private key", "committee propose --output", path, "--add", "new="+digits)
+	})
+	t.Run("a printed public key is an owner", func(t *testing.T) {
+		var generated struct {
+			PublicKey string `json:"public_key"`
+		}
+		require.NoError(t, json.Unmarshal([]byte(requireSuccess(t, "keygen --json", filepath.Join(t.TempDir(), "owner.key"))), &generated))
+		requireSuccess(t, "chain change-owner 7 --owner", generated.PublicKey)
+		require.Contains(t, requireSuccess(t, "chain show 7 --min-height 1 --json"), `"`+generated.PublicKey+`"`)
+	})
 	t.Run("a private key of the keyring is no owner", func(t *testing.T) {
 		require.NoError(t, network.Keyring.AddOwnerKeys(netdir.OwnerKey{Chain: 6, Key: secret}))
-		requireFailure(t, "is a private key", "chain change-owner 5 --owner", digits)
+		requireFailure(t, "is a private key", "chain change-owner 5 --owner", protocol.PublicKeyPrefix+digits)
 		file := filepath.Join(t.TempDir(), "chains.csv")
-		writeUTF16(t, file, "id,owner\n900000,"+digits+"\n")
+		writeUTF16(t, file, "id,owner\n900000,"+protocol.PublicKeyPrefix+digits+"\n")
 		requireFailure(t, "line 2: owner: the value is a private key", "chain open --file", file)
 	})
 	t.Run("a private key that only the committee knows is no owner", func(t *testing.T) {
@@ -106,7 +143,7 @@ func TestCommitteeCommandsPreventIrreversibleMistakes(t *testing.T) {
 		requireSuccess(t, "committee propose --output", path, "--registrar-key", publicKey)
 		signProposal(t)
 		requireSuccess(t, "committee submit", path)
-		requireFailure(t, "is a private key", "chain change-owner 5 --owner", registrarDigits)
+		requireFailure(t, "is a private key", "chain change-owner 5 --owner", protocol.PublicKeyPrefix+registrarDigits)
 	})
 	t.Run("submit does not reduce fault tolerance unasked", func(t *testing.T) {
 		requireSuccess(t, "committee propose --remove validator-1 --remove validator-2 --remove validator-3 --output", path)

@@ -99,11 +99,14 @@ func newChainShowCommand() *cobra.Command {
 		}
 		state, position := response.Chain, response.Position
 		report := chainReport{
-			Chain: read.id, Kind: apiconv.FormatEnum(state.Kind, "CHAIN_KIND_"), Owner: state.Owner, Balance: client.Amount(state.Balance),
+			Chain: read.id, Kind: apiconv.FormatEnum(state.Kind, "CHAIN_KIND_"), Balance: client.Amount(state.Balance),
 			Height: state.Height, BlockHash: state.BlockHash, StateHash: state.StateHash, CheckpointHeight: state.CheckpointHeight,
 			OutboxMessages: state.OutboxMessages,
 			Partition:      position.Partition, BatchHeight: position.BatchHeight, Validator: position.Validator,
 			Stale: position.Stale, AgeMs: position.AgeMs,
+		}
+		if state.Owner != "" {
+			report.Owner = protocol.PublicKeyPrefix + state.Owner
 		}
 		warnIfStale(command, position)
 		for _, subscriber := range state.Subscribers {

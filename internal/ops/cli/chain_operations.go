@@ -111,7 +111,7 @@ func newChainChangeOwnerCommand() *cobra.Command {
 // addOwnerFlags adds --id and --owner, and returns the location of the latter's value.
 func addOwnerFlags(command *cobra.Command) *string {
 	addOperationIDFlag(command)
-	return command.Flags().String("owner", "", "the owner's public `key` (default: generate a key and add it to the keyring)")
+	return command.Flags().String("owner", "", "the owner's public `key`, as keygen prints it (default: generate a key and add it to the keyring)")
 }
 
 // resolveNewOwner parses a chain ID and its new owner. Without --owner, it
@@ -125,20 +125,20 @@ func (c *connection) resolveNewOwner(ctx context.Context, idText, ownerText stri
 		return id, owner, err
 	}
 	if c.command.Flags().Changed("owner") {
-		proven, err := protocol.ParseProvenKey(ownerText)
+		owner, err = protocol.ParsePublicKey(ownerText)
 		if err == nil {
-			err = c.newPrivateKeyDetector(ctx, keyring).checkPublicKey(proven.Key)
+			err = c.newPrivateKeyDetector(ctx, keyring).checkPublicKey(owner)
 		}
 		if err != nil {
 			return id, owner, fmt.Errorf("--owner: %w", err)
 		}
-		return id, proven.Key, nil
+		return id, owner, nil
 	}
 	key := netdir.GenerateKey()
 	if err := keyring.AddOwnerKeys(netdir.OwnerKey{Chain: id, Key: key}); err != nil {
 		return id, owner, err
 	}
 	owner = key.NewSigner().PublicKey()
-	printProgress(c.command, "Added a key to %s. To retry with --id, also pass --owner %v.", netdir.OwnerKeysFile, owner)
+	printProgress(c.command, "Added a key to %s. To retry with --id, also pass --owner %v.", netdir.OwnerKeysFile, owner.FormatWithPrefix())
 	return id, owner, nil
 }

@@ -20,6 +20,10 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
+// minGenesisMembers is the smallest committee that tolerates a faulty member. The founder
+// of a committee of one could also certify a second history from an old machine image.
+const minGenesisMembers = 4
+
 type genesisOptions struct {
 	document        protocol.Genesis
 	keyFlags        *governanceFlags
@@ -36,7 +40,8 @@ func newGenesisCommand() *cobra.Command {
 		Use:   "genesis ENTRY...",
 		Short: "Create a network from the nodes' public entries and a CSV file of accounts",
 		Long: "Create genesis.json, accounts.bin and nodes.toml from the entry.toml of every node and a CSV file of accounts.\n" +
-			"The columns are id, owner, balance and, optionally, kind. The command reads and writes no private key.",
+			"The columns are id, owner, balance and, optionally, kind. A network needs at least four validators.\n" +
+			"The command reads and writes no private key.",
 		Args: cobra.MinimumNArgs(1),
 	}
 	options := genesisOptions{document: protocol.Genesis{Parameters: protocol.DefaultParameters()}}
@@ -88,6 +93,10 @@ func (o *genesisOptions) createNetwork(command *cobra.Command, entryPaths []stri
 		if member := (protocol.Member{Name: node.Name, Key: node.Key}); !node.Archive && !slices.Contains(document.Committee.Members, member) {
 			document.Committee.Members = append(document.Committee.Members, member)
 		}
+	}
+	if memberCount := len(document.Committee.Members); memberCount < minGenesisMembers {
+		return fmt.Errorf("the entries name %d validators, expected at least %d: a smaller committee tolerates no fault; "+
+			"use \"cairn localnet up\" for a smaller test network", memberCount, minGenesisMembers)
 	}
 	if err := errors.Join(document.Committee.Validate(), netdir.CheckCoverage(nodes, document.Committee.Members, document.PartitionCount)); err != nil {
 		return err

@@ -49,16 +49,21 @@ func (f *governanceFlags) parseKeys(command *cobra.Command, governanceKeys *[]pr
 	return slices.DeleteFunc(proofs, func(proven protocol.ProvenKey) bool { return !proven.HasValidProof() }), nil
 }
 
-// parseMember parses NAME=KEY. It recognizes the private keys of nodes even without their prefix.
+// parseMember parses NAME=KEY. KEY needs no prefix if nodes lists it. The private key of a listed node is refused with any prefix.
 func parseMember(text string, nodes []netdir.Node) (protocol.Member, error) {
 	name, keyText, found := strings.Cut(text, "=")
 	if !found {
 		return protocol.Member{}, errors.New("expected NAME=PUBLIC_KEY")
 	}
-	proven, err := protocol.ParseProvenKey(keyText)
-	derivedKey := protocol.NewSigner(proven.Key).PublicKey()
-	if err == nil && slices.ContainsFunc(nodes, func(node netdir.Node) bool { return node.Key == derivedKey }) {
-		err = protocol.ErrPrivateKey
+	isListed := func(key protocol.PublicKey) bool {
+		return slices.ContainsFunc(nodes, func(node netdir.Node) bool { return node.Key == key })
 	}
-	return protocol.Member{Name: strings.TrimSpace(name), Key: proven.Key}, err
+	key, err := protocol.ParsePublicKey(keyText)
+	switch {
+	case isListed(protocol.NewSigner(key).PublicKey()):
+		err = protocol.ErrPrivateKey
+	case errors.Is(err, protocol.ErrAmbiguousKey) && isListed(key):
+		err = nil
+	}
+	return protocol.Member{Name: strings.TrimSpace(name), Key: key}, err
 }

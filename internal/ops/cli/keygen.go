@@ -15,7 +15,7 @@ func newKeygenCommand() *cobra.Command {
 		Use:   "keygen FILE",
 		Short: "Write a new private key to a file and print its public key",
 		Long: "Write a new Ed25519 private key to FILE, with mode 0600, and print its public key. An existing file is never replaced.\n" +
-			"The output is the key, a full stop and a proof of possession, which governance and registrar keys need.",
+			"The output is \"" + protocol.PublicKeyPrefix + "\", the key, a full stop and a proof of possession, which governance and registrar keys need.",
 		Args: cobra.ExactArgs(1),
 	}
 	showOnly := command.Flags().Bool("show", false, "print the public key of an existing file instead")
@@ -31,7 +31,7 @@ func newKeygenCommand() *cobra.Command {
 			return err
 		}
 		proven := protocol.ProvePossession(key.NewSigner())
-		result := map[string]any{"public_key": proven.Key, "public_key_with_proof": proven.String()}
+		result := map[string]any{"public_key": proven.Key.FormatWithPrefix(), "public_key_with_proof": proven.String()}
 		return printResult(command, result, func(output io.Writer) { fmt.Fprintln(output, proven) })
 	}
 	return command

@@ -8,7 +8,7 @@ import (
 )
 
 // privateKeyDetector recognizes the private keys that a command has, or whose public keys it knows.
-// Without its prefix, one private key in 16 is also a valid public key.
+// A script may have put the prefix of a public key before one.
 type privateKeyDetector struct {
 	privateKeys map[netdir.PrivateKey]bool
 	publicKeys  map[protocol.PublicKey]bool

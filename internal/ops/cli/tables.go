@@ -38,11 +38,11 @@ type chainRow struct {
 // parseChainRow reads chainColumns. lines holds the line of each chain so far.
 func parseChainRow(row *table.Row, lines map[client.ChainID]int) (parsed chainRow, err error) {
 	parsed = chainRow{line: row.Line, id: client.ChainID(row.ParseUint("id"))}
-	owner, err := protocol.ParseProvenKey(row.GetText("owner"))
+	owner, err := protocol.ParsePublicKey(row.GetText("owner"))
 	if err != nil {
 		return parsed, fmt.Errorf("owner: %w", err)
 	}
-	parsed.owner = owner.Key
+	parsed.owner = owner
 	if parsed.kind, err = parseChainKind(row.GetText("kind")); err != nil {
 		return parsed, err
 	}

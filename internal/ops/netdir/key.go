@@ -56,7 +56,7 @@ func (k PrivateKey) MarshalText() ([]byte, error) { return hex.AppendEncode(nil,
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (k *PrivateKey) UnmarshalText(text []byte) error {
-	if proven, err := protocol.ParseProvenKey(string(text)); err == nil && proven.Proof != (protocol.Signature{}) {
+	if _, err := protocol.ParsePublicKey(string(text)); err == nil {
 		return errPublicKey
 	}
 	decoded, err := hex.AppendDecode(nil, bytes.TrimPrefix(bytes.TrimSpace(text), []byte(protocol.PrivateKeyPrefix)))

@@ -19,7 +19,7 @@ INITIAL_BALANCE = 1000
 
 def reproduce_bug(network, is_control):
     network.start_nodes("--validators=8", "--partitions=1", "--leader-term=60s", f"--initial-balance={INITIAL_BALANCE}")
-    network.run_command("chain", "change-owner", 1, f"--owner={network.owner.hex()}")
+    network.run_command("chain", "change-owner", 1, f"--owner=cairn-public-key:{network.owner.hex()}")
     time.sleep(2)
     leader_key = call_method(network.nodes[0], "GetStatus", {})["status"]["partitions"][0]["consensus"]["leader"]
     nodes = sorted(network.nodes, key=lambda node: node["key"] != leader_key)
