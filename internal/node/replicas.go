@@ -67,6 +67,7 @@ func (n *node) openReplicas() (*replicaSet, error) {
 	set.Host, err = host.Open(host.Config{
 		Genesis: n.genesis, Accounts: genesis.IterateFile(n.config.AccountsFile), Verifier: n.verifier, Partitions: n.partitionIDs,
 		Directory: directory, Sender: set.transport, Faults: n.faults, RestoreBudget: budget, ForkHeights: n.forkHeights,
+		Self:                n.signer.PublicKey(),
 		RecoveryConcurrency: int(n.config.MemoryLimit / memoryPerRecoveryBytes),
 		RemoveForkedHistory: n.removeForkedHistory,
 		LoadHistory:         n.loadHistoryWithRetries,

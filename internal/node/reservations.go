@@ -24,6 +24,7 @@ func (n *node) storeReservations(reservations []*cairnv1.Reservation) ([]*cairnv
 
 // updateLeadership tells the replicas the host's load, and withdraws them from leadership while the node is draining.
 func (n *node) updateLeadership() {
+	n.shareLeaders()
 	isDraining := n.reservations.IsDraining()
 	for _, hosted := range n.listPartitions() {
 		hosted.replica.SetHostLoad(int(100*n.cpuMeter.sustainedUtilization), n.gcForecaster.getForecast())

@@ -38,6 +38,7 @@ const (
 	_
 	kindStateQuery
 	kindStateAnswer
+	kindTipNotice
 )
 
 type message interface {

@@ -25,6 +25,8 @@ type Config struct {
 	Genesis  *protocol.Genesis
 	Accounts genesis.Accounts
 	Verifier *protocol.Verifier
+	// Self is the node's key.
+	Self protocol.PublicKey
 	// Partitions is in ascending order.
 	Partitions    []protocol.PartitionID
 	Directory     *storage.Directory
@@ -53,6 +55,7 @@ type Host struct {
 	replicas   []*replica.Replica
 	// faults is nil without Config.Faults.
 	faults      *faultySender
+	colocated   *colocatedTips
 	hasRejoined atomic.Bool
 	// importSlots has one element for each running import.
 	importSlots chan struct{}
@@ -71,6 +74,7 @@ func Open(config Config) (*Host, error) {
 		h.faults = newFaultySender(config.Sender, config.Faults)
 		config.Sender = h.faults
 	}
+	h.colocated = newColocatedTips(config.Self, config.Sender)
 	configs := make([]*replica.Config, len(config.Partitions))
 	for index, files := range recoverPartitions(&config) {
 		var err error
@@ -189,8 +193,11 @@ func (h *Host) isPruningPending() bool {
 	return slices.ContainsFunc(h.replicas, (*replica.Replica).IsPruningPending)
 }
 
-// listTips returns the latest applied header of each partition that has one.
-func (h *Host) listTips() []*protocol.Header {
+// listTips returns a header of the current term of each partition that this process, or another on its machine, hosts.
+func (h *Host) listTips() []*protocol.Header { return h.colocated.appendTips(h.listOwnTips()) }
+
+// listOwnTips returns the latest applied header of each partition that has one.
+func (h *Host) listOwnTips() []*protocol.Header {
 	tips := make([]*protocol.Header, 0, len(h.replicas))
 	for _, hosted := range h.replicas {
 		if applied := hosted.Status().Applied; applied != nil {
@@ -204,6 +211,9 @@ func (h *Host) listTips() []*protocol.Header {
 func (h *Host) HandleMessage(from protocol.PublicKey, partition protocol.PartitionID, lane peer.Lane, payload []byte) {
 	if h.faults != nil {
 		h.faults.observeMessage(from, partition, lane, payload)
+	}
+	if h.colocated.handleMessage(from, lane, payload) {
+		return
 	}
 	if index, isHosted := slices.BinarySearch(h.partitions, partition); isHosted {
 		h.replicas[index].HandleMessage(from, lane, payload)
