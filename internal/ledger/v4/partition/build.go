@@ -1,0 +1,292 @@
+package partition
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
+)
+
+// Input is what a leader offers for the next batch. It must not change until the execution is committed or reused.
+type Input struct {
+	// Epoch is the record of the epoch that certifies the batch.
+	Epoch *protocol.EpochRecord
+	// Acks must be valid, and in partition order.
+	Acks []v4.Ack
+	// Arrivals is nil, or holds for each source partition the messages that follow its consumed prefix.
+	// The batch takes a prefix of each, which Body.Incoming states.
+	Arrivals [][]v4.Message
+	// Operations is in the order of priority. Key is the one that the signature was verified against.
+	Operations []Request
+	// Checkpoints lists chains to checkpoint beside those that are due.
+	Checkpoints []protocol.ChainID
+	// Skip, if set, reports the chains that cannot get a quorum. They get no block, so their arrivals are parked.
+	Skip func(protocol.ChainID) bool
+	// StreamRoom is nil, or holds for each destination how many messages the inputs with several may still add. Such an input
+	// starts only while each of its streams has room, so that other payers wait behind at most that backlog and one input.
+	StreamRoom  []int
+	EpochChange *protocol.EpochChange
+	Limits      Limits
+}
+
+// Limits bounds a built batch. A field that is 0 has its default.
+type Limits struct {
+	// Bytes bounds the encoded arrivals, and likewise the messages from the inbox and the operations. The first of each always fits.
+	Bytes int
+	// InboxMessages bounds the messages that are taken from the inbox.
+	InboxMessages int
+	// Checkpoints bounds the checkpoints that are due or requested.
+	Checkpoints int
+}
+
+const (
+	// maxInputBytes is the largest Limits.Bytes. Three times that, the lists of subscribers
+	// that v4.MaxBatchMessages permits, and maxCheckpoints fit protocol.MaxBodyBytes.
+	maxInputBytes = 3 << 20
+	// maxCheckpoints is the largest Limits.Checkpoints.
+	maxCheckpoints = 8192
+	// defaultInboxMessages is the default of Limits.InboxMessages.
+	defaultInboxMessages = 2048
+	// minInboxShare is the least number of messages that a recipient may take from the inbox in its turn.
+	minInboxShare = 16
+	// blockOverheadBytes bounds the encoded size of a block without its inputs.
+	blockOverheadBytes = 160
+)
+
+func (l Limits) fillDefaults() Limits {
+	return Limits{
+		Bytes:         min(cmp.Or(l.Bytes, maxInputBytes), maxInputBytes),
+		InboxMessages: cmp.Or(l.InboxMessages, defaultInboxMessages),
+		Checkpoints:   min(cmp.Or(l.Checkpoints, maxCheckpoints), maxCheckpoints),
+	}
+}
+
+// Build executes into e the next batch, with as much of input as can apply and fits, and with the checkpoints that are
+// due. header needs its network, epoch, partition, height, timestamp and nonce. Build sets the fields that execution determines.
+func (p *Partition) Build(e *Execution, header *protocol.Header, input *Input) error {
+	e.Batch, e.isBuilding = &e.builder.batch, true
+	err := e.startBatch(p, header, input.Epoch, input.Acks)
+	if err == nil {
+		err = e.builder.selectBody(e, input)
+	}
+	if err == nil {
+		err = e.executeBody()
+	}
+	if err != nil {
+		return fmt.Errorf("build batch %d of partition %d: %w", header.Height, p.config.Partition, err)
+	}
+	e.computePaymentsRoot()
+	*header = e.header
+	return nil
+}
+
+// candidateKind orders the candidates of one chain as a block needs them.
+type candidateKind uint8
+
+const (
+	candidateParked candidateKind = iota
+	candidateArrival
+	candidateOperation
+	candidateCheckpoint
+)
+
+// candidate is something that can become part of a chain's block. index is in builder.messages or Input.Operations.
+type candidate struct {
+	chain protocol.ChainID
+	index uint32
+	kind  candidateKind
+}
+
+func compareCandidates(a, b candidate) int {
+	if a.chain != b.chain {
+		return cmp.Compare(a.chain, b.chain)
+	}
+	return cmp.Compare(uint64(a.kind)<<32|uint64(a.index), uint64(b.kind)<<32|uint64(b.index))
+}
+
+// builder chooses the inputs of a batch and what each does. The execution then derives all other fields, as a voter would.
+type builder struct {
+	execution *Execution
+	input     *Input
+	limits    Limits
+	batch     v4.Batch
+
+	candidates []candidate
+	// messages holds the candidates from the inbox, which parked owns, and then the arrivals in order.
+	messages []*v4.Message
+	parked   []v4.Message
+	// isConsumed has an element for each of messages.
+	isConsumed []bool
+	// groupEnds holds the end in candidates of each chain.
+	groupEnds []int
+	blocks    blockBuilder
+}
+
+// byteBudget admits items while they fit, and the first one in any case.
+type byteBudget struct{ used, limit int }
+
+func (b *byteBudget) admitItem(encodedBytes int) bool {
+	if b.used > 0 && b.used+encodedBytes+blockOverheadBytes > b.limit {
+		return false
+	}
+	b.used += encodedBytes + blockOverheadBytes
+	return true
+}
+
+// selectBody sets b.batch.Body, without its derived fields.
+func (b *builder) selectBody(e *Execution, input *Input) error {
+	b.execution, b.input = e, input
+	b.limits = input.Limits.fillDefaults()
+	body := &b.batch.Body
+	*body = v4.Body{Acks: input.Acks, Incoming: body.Incoming[:0], Blocks: body.Blocks[:0], Parked: body.Parked[:0], EpochChange: input.EpochChange}
+	b.candidates, b.messages = b.candidates[:0], b.messages[:0]
+	if err := b.addParked(); err != nil {
+		return err
+	}
+	b.addArrivals()
+	b.addOperations()
+	b.addCheckpoints()
+	slices.SortFunc(b.candidates, compareCandidates)
+	b.isConsumed = resizeSlice(b.isConsumed, len(b.messages))
+	clear(b.isConsumed)
+	if err := b.selectBlocks(); err != nil {
+		return err
+	}
+	for index := len(b.parked); index < len(b.messages); index++ {
+		if !b.isConsumed[index] {
+			body.Parked = append(body.Parked, *b.messages[index])
+		}
+	}
+	return nil
+}
+
+// isSkipped reports whether chain gets no block.
+func (b *builder) isSkipped(chain protocol.ChainID) bool {
+	return b.execution.partition.chains.checkAvailable(chain) != nil || b.input.Skip != nil && b.input.Skip(chain)
+}
+
+func (b *builder) addMessage(kind candidateKind, message *v4.Message) {
+	b.candidates = append(b.candidates, candidate{message.Recipient, uint32(len(b.messages)), kind})
+	b.messages = append(b.messages, message)
+}
+
+// addParked shares the limit equally among the recipients, those with the oldest messages first.
+func (b *builder) addParked() error {
+	b.parked = b.parked[:0]
+	queues := b.execution.partition.inbox
+	if queues.Count() == 0 {
+		return nil
+	}
+	recipients, err := queues.ListRecipients(b.isSkipped)
+	for index := 0; err == nil && index < len(recipients) && len(b.parked) < b.limits.InboxMessages; index++ {
+		share := max((b.limits.InboxMessages-len(b.parked))/(len(recipients)-index), minInboxShare)
+		b.parked, err = queues.AppendNext(b.parked, recipients[index].Chain, share)
+	}
+	budget := byteBudget{limit: b.limits.Bytes}
+	if excess := slices.IndexFunc(b.parked, func(m v4.Message) bool { return !budget.admitItem(m.EncodedSize()) }); excess >= 0 {
+		b.parked = b.parked[:excess]
+	}
+	for index := range b.parked {
+		b.addMessage(candidateParked, &b.parked[index])
+	}
+	return err
+}
+
+// addArrivals takes one message from each source in turn, so that no backlog displaces another stream.
+func (b *builder) addArrivals() {
+	var counts [protocol.MaxPartitions]int
+	budget := byteBudget{limit: b.limits.Bytes}
+	for round, hasAdded := 0, true; hasAdded; round++ {
+		hasAdded = false
+		for source, messages := range b.input.Arrivals {
+			if counts[source] == round && round < len(messages) && budget.admitItem(messages[round].EncodedSize()) {
+				counts[source]++
+				hasAdded = true
+			}
+		}
+	}
+	for source, messages := range b.input.Arrivals {
+		if counts[source] == 0 {
+			continue
+		}
+		b.batch.Incoming = append(b.batch.Incoming, v4.Range{
+			Partition: protocol.PartitionID(source), Start: uint64(messages[0].Sequence) - 1, Count: uint64(counts[source]),
+		})
+		for index := range counts[source] {
+			b.addMessage(candidateArrival, &messages[index])
+		}
+	}
+}
+
+func (b *builder) isOwnChain(chain protocol.ChainID) bool {
+	config := &b.execution.partition.config
+	return config.Network.PartitionOf(chain) == config.Partition
+}
+
+// addOperations stops at the first operation that does not fit, so that a large one is not passed forever.
+func (b *builder) addOperations() {
+	budget := byteBudget{limit: b.limits.Bytes}
+	for index := range b.input.Operations {
+		operation := b.input.Operations[index].Operation
+		if !b.isOwnChain(operation.Chain) || b.isSkipped(operation.Chain) || b.blocks.isRefused(b.execution, operation) {
+			continue
+		}
+		if !budget.admitItem(operation.EncodedSize()) {
+			return
+		}
+		b.candidates = append(b.candidates, candidate{operation.Chain, uint32(index), candidateOperation})
+	}
+}
+
+func (b *builder) addCheckpoints() {
+	end := len(b.candidates) + b.limits.Checkpoints
+	addCheckpoint := func(chain protocol.ChainID) bool {
+		if len(b.candidates) < end && b.isOwnChain(chain) && !b.isSkipped(chain) {
+			b.candidates = append(b.candidates, candidate{chain: chain, kind: candidateCheckpoint})
+		}
+		return len(b.candidates) < end
+	}
+	b.execution.partition.schedule.iterateDue(b.execution.header.Timestamp)(addCheckpoint)
+	slices.Values(b.input.Checkpoints)(addCheckpoint)
+}
+
+// selectBlocks starts at a chain that varies with the height, so that a lasting shortage of room starves no range of IDs.
+func (b *builder) selectBlocks() error {
+	const rotationMultiplier = 0x9e3779b1
+	e, scratch := b.execution, &b.execution.scratch
+	b.groupEnds, scratch.chains = b.groupEnds[:0], scratch.chains[:0]
+	for index, current := range b.candidates {
+		if index+1 == len(b.candidates) || b.candidates[index+1].chain != current.chain {
+			b.groupEnds, scratch.chains = append(b.groupEnds, index+1), append(scratch.chains, current.chain)
+		}
+	}
+	scratch.slots = e.partition.chains.table.FindSlots(scratch.slots[:0], scratch.chains)
+	blocks := resizeSlice(b.batch.Blocks, len(b.groupEnds))
+	b.blocks.reset(b)
+	for step := range blocks {
+		group := (int(uint32(e.header.Height)*rotationMultiplier>>1) + step) % len(blocks)
+		start := 0
+		if group > 0 {
+			start = b.groupEnds[group-1]
+		}
+		blocks[group] = v4.Block{Chain: scratch.chains[group]}
+		if b.isSkipped(scratch.chains[group]) {
+			continue
+		}
+		if err := b.blocks.buildBlock(&blocks[group], scratch.slots[group], b.candidates[start:b.groupEnds[group]]); err != nil {
+			return err
+		}
+	}
+	b.batch.Blocks = slices.DeleteFunc(blocks, func(block v4.Block) bool {
+		return len(block.Consumed)+len(block.Operations) == 0 && !block.IsCheckpoint()
+	})
+	return nil
+}
+
+// estimateEncodedBytes returns a capacity that usually holds the encoded body.
+func (b *builder) estimateEncodedBytes() int {
+	const fixedBytes, blockBytes, messageBytes, operationBytes = 2048, 88, 48, 112
+	return fixedBytes + len(b.batch.Blocks)*blockBytes + len(b.messages)*messageBytes + len(b.blocks.executed)*operationBytes
+}

@@ -1,0 +1,179 @@
+package partition
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/ledger/v4/account"
+	"github.com/corvane-pay/cairn/internal/ledger/v4/inbox"
+	"github.com/corvane-pay/cairn/internal/ledger/v4/rows"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
+)
+
+// blockBuilder chooses which of one chain's candidates enter its block.
+type blockBuilder struct {
+	builder  *builder
+	context  *account.Context
+	draft    account.Draft
+	decision account.Decision
+	// inbox has the takes so far. It is never finished.
+	inbox inbox.Update
+	// consumed and executed hold the inputs of all blocks. Their capacity suffices for every candidate.
+	consumed []v4.Consumed
+	executed []v4.Executed
+	// outgoing holds the messages of the current input.
+	outgoing []v4.Message
+	totals   messageTotals
+	// streamRoom is what remains of Input.StreamRoom.
+	streamRoom []int
+}
+
+func (b *blockBuilder) reset(parent *builder) {
+	e := parent.execution
+	b.builder, b.context = parent, &e.verifier.context
+	b.consumed = slices.Grow(b.consumed[:0], len(parent.messages))
+	b.executed = slices.Grow(b.executed[:0], len(parent.input.Operations))
+	b.totals, b.streamRoom = messageTotals{}, append(b.streamRoom[:0], parent.input.StreamRoom...)
+	b.inbox.Reset(e.partition.inbox, e.header.Timestamp)
+	e.ids.reset(e.partition.outcomes)
+}
+
+// isRefused reports whether backpressure refuses the messages that operation's own fields determine. Such an
+// operation takes no part of the batch, even as declined, so that it cannot displace the operations of other payers.
+func (b *blockBuilder) isRefused(e *Execution, operation *protocol.Operation) bool {
+	if !e.backpressure.hasLimits {
+		return false
+	}
+	applied := v4.Executed{Operation: *operation, Result: protocol.ResultApplied}
+	b.outgoing = applied.AppendOutgoing(b.outgoing[:0], 0)
+	return e.backpressure.checkMessages(b.outgoing) != nil
+}
+
+// buildBlock completes block, which has only its chain. It leaves it without inputs if none can apply.
+func (b *blockBuilder) buildBlock(block *v4.Block, slot rows.Slot, candidates []candidate) error {
+	e := b.builder.execution
+	e.partition.chains.loadDraft(&b.draft, block.Chain, slot)
+	if err := b.addMessages(block, candidates); err != nil {
+		return err
+	}
+	b.addOperations(block, candidates)
+	if !b.draft.IsOpen() {
+		return nil
+	}
+	block.Height = b.draft.Height + 1
+	block.Previous, block.PreviousBatch = b.draft.BlockHash, b.draft.BatchHeight
+	hasInputs := len(block.Consumed)+len(block.Operations) > 0
+	if candidates[len(candidates)-1].kind == candidateCheckpoint ||
+		hasInputs && e.partition.schedule.prefersCheckpoint(&b.draft.Row, e.header.Timestamp) {
+		block.Checkpoint = v4.CheckpointFlag // The execution chooses the form.
+	}
+	return nil
+}
+
+// addMessages stops at the first message that must wait, and passes over the arrivals of a sender whose queue is not empty.
+func (b *blockBuilder) addMessages(block *v4.Block, candidates []candidate) error {
+	parent, start := b.builder, len(b.consumed)
+	hasQueues := parent.execution.partition.inbox.CountMessages(block.Chain) > 0
+	for _, current := range candidates {
+		if current.kind > candidateArrival || len(b.consumed)-start == protocol.MaxBlockConsumed {
+			break
+		}
+		message := parent.messages[current.index]
+		if hasQueues && current.kind == candidateArrival {
+			if isEmpty, err := b.inbox.IsQueueEmpty(block.Chain, message.Sender); err != nil {
+				return err
+			} else if !isEmpty {
+				continue
+			}
+		}
+		if !b.addMessage(message) {
+			break
+		}
+		parent.isConsumed[current.index] = true
+		if current.kind == candidateParked {
+			if err := b.inbox.Take(message); err != nil {
+				return err
+			}
+		}
+	}
+	if len(b.consumed) > start {
+		block.Consumed = slices.Clip(b.consumed[start:])
+	}
+	return nil
+}
+
+func (b *blockBuilder) addMessage(message *v4.Message) bool {
+	action, subscribers, err := b.draft.DecideMessage(b.context, message)
+	if err != nil {
+		return false
+	}
+	b.consumed = append(b.consumed, v4.Consumed{Message: *message, Action: action, Subscribers: subscribers})
+	consumed := &b.consumed[len(b.consumed)-1]
+	if b.outgoing = consumed.AppendOutgoing(b.outgoing[:0], 0); !b.admitOutgoing() {
+		b.consumed = b.consumed[:len(b.consumed)-1]
+		return false
+	}
+	b.draft.ApplyMessage(b.context, consumed)
+	return true
+}
+
+// addOperations passes over each operation that cannot execute now.
+func (b *blockBuilder) addOperations(block *v4.Block, candidates []candidate) {
+	e, start := b.builder.execution, len(b.executed)
+	for _, current := range candidates {
+		if current.kind != candidateOperation || len(b.executed)-start == protocol.MaxBlockOperations {
+			continue
+		}
+		request := &b.builder.input.Operations[current.index]
+		if e.ids.hasExecuted(&b.draft, b.executed[start:], request.Operation.ID) {
+			continue
+		}
+		err := b.draft.DecideOperation(b.context, request.Operation, &b.decision)
+		if err != nil && !errors.Is(err, account.ErrNotExecutable) {
+			e.Failures = append(e.Failures, ChainFailure{block.Chain, err})
+			break
+		}
+		if err == nil && request.Key == b.decision.Key {
+			b.addOperation(request.Operation)
+		}
+	}
+	if len(b.executed) > start {
+		block.Operations = slices.Clip(b.executed[start:])
+	}
+}
+
+func (b *blockBuilder) addOperation(operation *protocol.Operation) {
+	b.executed = append(b.executed, v4.Executed{Operation: *operation, Result: b.decision.Result, Subscribers: b.decision.Subscribers})
+	b.outgoing = b.executed[len(b.executed)-1].AppendOutgoing(b.outgoing[:0], 0)
+	if b.builder.execution.backpressure.checkMessages(b.outgoing) != nil || !b.admitOutgoing() {
+		b.executed = b.executed[:len(b.executed)-1]
+		return
+	}
+	b.draft.ApplyOperation(b.context, operation, &b.decision)
+}
+
+// admitOutgoing reports whether the batch has room for b.outgoing, and then takes that room.
+func (b *blockBuilder) admitOutgoing() bool {
+	totals, isWithinLimits := b.totals.addMessages(b.outgoing)
+	if !isWithinLimits || len(b.outgoing) > 1 && !b.takeStreamRoom() {
+		return false
+	}
+	b.totals = totals
+	return true
+}
+
+// takeStreamRoom also keeps events from growing a full stream, which no voter requires.
+func (b *blockBuilder) takeStreamRoom() bool {
+	isStreamFull, hasLimit := b.builder.execution.backpressure.isStreamFull, len(b.streamRoom) > 0
+	for index := range b.outgoing {
+		destination := b.context.Network.PartitionOf(b.outgoing[index].Recipient)
+		if isStreamFull[destination] || hasLimit && b.streamRoom[destination] <= 0 {
+			return false
+		}
+	}
+	for index := 0; hasLimit && index < len(b.outgoing); index++ {
+		b.streamRoom[b.context.Network.PartitionOf(b.outgoing[index].Recipient)]--
+	}
+	return true
+}
