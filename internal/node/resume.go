@@ -188,7 +188,7 @@ func (n *node) describeRecoveryLog(ctx context.Context, partition protocol.Parti
 		if err != nil {
 			return nil, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "read the locked batch: %v", err)
 		} else if locked != nil {
-			response.Lock, response.LockedBody = codec.Encode(locked.Certificate), locked.Summary.Encoded
+			response.Lock, response.LockedBody = codec.Encode(locked.Certificate), locked.Body.Encoded()
 		}
 	}
 	if height, hasState := hosted.FindEarliestStateHeight(); hasState {

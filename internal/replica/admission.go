@@ -20,16 +20,10 @@ type admissionCheck struct {
 func (r *Replica) newMempool() *mempool.Pool {
 	return mempool.New(mempool.Config{
 		Verifier: r.config.Verifier, Self: r.self, MaxOperations: r.options.MaxPendingOperations, MaxBytes: r.options.MaxPendingBytes,
-		MaxChannelBacklog: r.options.MaxChannelBacklog, SweepInterval: r.options.MaintenanceInterval,
-		Now: r.config.Loop.Now, CheckResources: r.config.CheckResources, Forward: r.forwardOperations,
+		SweepInterval: r.options.MaintenanceInterval,
+		Now:           r.config.Loop.Now, CheckResources: r.config.CheckResources, Forward: r.forwardOperations,
 		IsChainBlocked:          func(id protocol.ChainID) bool { return r.machine.IsChainBlocked(id) },
 		IsChainConfirmedBlocked: func(id protocol.ChainID) bool { return r.machine.IsChainConfirmedBlocked(id) },
-		CountExemptEvents: func(id protocol.ChainID) uint64 {
-			if r.delivery == nil {
-				return 0
-			}
-			return r.delivery.CountExemptEvents(id)
-		},
 	})
 }
 
@@ -75,7 +69,7 @@ func (r *Replica) sweepMempool() {
 // recordDeliveryProgress must follow the delivery service's handling of each batch.
 func (r *Replica) recordDeliveryProgress() {
 	for destination := range protocol.PartitionID(r.network.PartitionCount) {
-		r.mempool.RecordDeliveryProgress(destination, mempool.DeliveryProgress(r.delivery.TakeProgress(destination)))
+		r.mempool.RecordDeliveryProgress(destination, r.delivery.TakeProgress(destination))
 	}
 }
 

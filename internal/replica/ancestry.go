@@ -88,7 +88,7 @@ func (r *Replica) fetchAncestors() {
 	if r.isNextBatchUnlinked() {
 		height = r.ancestry.batchHeight
 	}
-	if r.ancestry.pivotHeight != nil && r.stateSync.IsSearching() {
+	if r.ancestry.pivotHeight != nil && r.engine.IsSearching() {
 		height = min(height, *r.ancestry.pivotHeight)
 	}
 	if source, heights, isDue := r.ancestry.StartRequest(height, r.config.Loop.Now()); isDue {

@@ -4,16 +4,12 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/corvane-pay/cairn/internal/ledger"
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
 const (
-	// maxQueuedSaves is the backlog of checkpoint saves at which the ledger waits for the store.
-	maxQueuedSaves = 1 << 16
-	// It also waits at a backlog of half of its cache size, but at least minSaveBacklogBytes.
-	minSaveBacklogBytes = 4 << 20
-	saveBacklogDelay    = 10 * time.Millisecond
+	saveBacklogDelay = 10 * time.Millisecond
 	// saveBacklogTimeout is the wait for the store that is reported as a failure.
 	saveBacklogTimeout = 5 * time.Second
 	// readRetryDelay follows a failed read of the log.
@@ -31,7 +27,7 @@ func (r *Replica) applyNextBatch() {
 		r.continueReplay()
 		return
 	}
-	if r.isSaveBacklogFull() {
+	if r.ledger.IsSaveBacklogFull() {
 		r.scheduleApply(saveBacklogDelay)
 		return
 	}
@@ -62,31 +58,26 @@ func (r *Replica) applyNextBatch() {
 	})
 }
 
-func (r *Replica) isSaveBacklogFull() bool {
-	status := r.ledger.Status()
-	return status.QueuedSaves > maxQueuedSaves || status.SaveBacklogBytes > uint64(max(r.options.Ledger.CacheBytes/2, minSaveBacklogBytes))
-}
-
 // checkSaveBacklog returns an error if the ledger has applied no batch for saveBacklogTimeout, and waits for the store.
 func (r *Replica) checkSaveBacklog() error {
 	previous := r.status.Load()
 	if r.ledger == nil || previous == nil || previous.Applied == nil || previous.Applied != r.follower.applied ||
-		r.config.Loop.Now().Sub(previous.appliedTime) < saveBacklogTimeout || !r.isSaveBacklogFull() {
+		r.config.Loop.Now().Sub(previous.appliedTime) < saveBacklogTimeout || !r.ledger.IsSaveBacklogFull() {
 		return nil
 	}
 	return fmt.Errorf("partition %d applies no batches, because the writes to store/ in data_directory do not complete: check that disk", r.config.Partition)
 }
 
 // executeCertified runs outside the loop, for a batch that the node has not validated.
-func (r *Replica) executeCertified(batch *protocol.CertifiedBatch) (*ledger.Execution, error) {
+func (r *Replica) executeCertified(batch *engine.Batch) (engine.Execution, error) {
 	if r.config.Archive { // An archive is the reference for P2.
-		return r.ledger.Execute(&batch.Certificate.Header, batch.Body, batch.Summary)
+		return r.ledger.Execute(&batch.Certificate.Header, batch.Body)
 	}
-	return r.ledger.ExecuteCertified(&batch.Certificate.Header, batch.Body, batch.Summary)
+	return r.ledger.ExecuteCertified(&batch.Certificate.Header, batch.Body)
 }
 
 // finishApply commits batch, unless its execution has failed with err.
-func (r *Replica) finishApply(batch *protocol.CertifiedBatch, executed *candidate, err error) {
+func (r *Replica) finishApply(batch *engine.Batch, executed *candidate, err error) {
 	height := batch.Certificate.Header.Height
 	r.follower.isExecuting = false
 	delete(r.follower.decoded, height)
@@ -127,7 +118,7 @@ func (r *Replica) readAhead() {
 	if follower.isReading || first > last || first > ledger.NextHeight()+maxBufferedBatches/2 {
 		return
 	}
-	var batches []*protocol.CertifiedBatch
+	var batches []*engine.Batch
 	decodeBatch := func(certificate *protocol.Certificate, body []byte) error {
 		batch, err := r.decodeBatch(certificate, body)
 		batches = append(batches, batch)
@@ -161,7 +152,7 @@ func (r *Replica) readForLedger(isReading *bool, first, last protocol.BatchHeigh
 }
 
 // commitBatch makes batch visible to readers, and only then answers its clients (P5).
-func (r *Replica) commitBatch(batch *protocol.CertifiedBatch, executed *candidate) error {
+func (r *Replica) commitBatch(batch *engine.Batch, executed *candidate) error {
 	header := &batch.Certificate.Header
 	if err := r.ledger.Commit(executed.execution, batch.Certificate); err != nil {
 		return err
@@ -176,8 +167,9 @@ func (r *Replica) commitBatch(batch *protocol.CertifiedBatch, executed *candidat
 	r.recordBatchDuration(batch, executed)
 	if executed.selection != nil {
 		r.delivery.ConfirmSelection(executed.selection, batch.Body)
-		r.config.Logger.Debug("applied an own proposal", "height", header.Height, "operations", len(executed.execution.Authorizations),
-			"messages", len(executed.selection.Messages), "checkpoints", len(batch.Body.Checkpoints), "bytes", len(batch.Summary.Encoded),
+		counts := batch.Body.CountItems()
+		r.config.Logger.Debug("applied an own proposal", "height", header.Height, "operations", counts.Operations,
+			"messages", counts.Messages, "checkpoints", counts.Checkpoints, "bytes", len(batch.Body.Encoded()),
 			"pending_operations", r.mempool.CountOperations(), "duration_ms", r.config.Loop.Now().Sub(r.policy.ProposalTime()).Milliseconds())
 	}
 	if r.mempool.ResolveBatch(header, executed.execution.IterateOutcomes) {
@@ -188,7 +180,7 @@ func (r *Replica) commitBatch(batch *protocol.CertifiedBatch, executed *candidat
 	r.resolveCheckpointRequests()
 	r.notifySubscribers(batch)
 	r.traffic.recordBatch(batch.Body, r.config.Loop.Now())
-	r.timing.FinishBatch(batch.Certificate, len(executed.execution.Authorizations))
+	r.timing.FinishBatch(batch.Certificate, len(executed.execution.Authorizations()))
 	r.publishStatus()
 	return nil
 }

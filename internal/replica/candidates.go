@@ -3,9 +3,8 @@ package replica
 import (
 	"time"
 
-	"github.com/corvane-pay/cairn/internal/ledger"
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/replica/delivery"
 )
 
 // candidateSet holds the batches that the node has executed at the height that is being decided.
@@ -19,9 +18,9 @@ type candidateSet struct {
 
 type candidate struct {
 	headerHash protocol.Hash
-	execution  *ledger.Execution
+	execution  engine.Execution
 	// selection is nil unless this node built the batch.
-	selection *delivery.Selection
+	selection engine.Selection
 	// signatures is nil unless the verdict waits for owner signatures.
 	signatures *proposalSignatures
 	// awaitsSources is set while a source batch is not known to be certified.

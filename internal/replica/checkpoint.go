@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
@@ -24,19 +25,19 @@ type checkpointRequests struct {
 type checkpointWaiter struct {
 	chain  *protocol.ChainID
 	height protocol.BatchHeight
-	done   func(protocol.ManifestEntry, error)
+	done   func(error)
 }
 
-// RequestCheckpoint calls done with the next certified checkpoint of a chain.
+// RequestCheckpoint calls done after the next certified checkpoint of a chain.
 func (r *Replica) RequestCheckpoint(id protocol.ChainID, done func(protocol.ManifestEntry, error)) {
-	r.config.Loop.Post(func() { r.addCheckpointWaiter(checkpointWaiter{chain: &id, done: done}) })
+	r.config.Loop.Post(func() {
+		r.addCheckpointWaiter(checkpointWaiter{chain: &id, done: func(err error) { done(protocol.ManifestEntry{}, err) }})
+	})
 }
 
 // RequestFullCheckpoint calls done once checkpoints cover every batch applied so far.
 func (r *Replica) RequestFullCheckpoint(done func(error)) {
-	r.config.Loop.Post(func() {
-		r.addCheckpointWaiter(checkpointWaiter{done: func(_ protocol.ManifestEntry, err error) { done(err) }})
-	})
+	r.config.Loop.Post(func() { r.addCheckpointWaiter(checkpointWaiter{done: done}) })
 }
 
 func (r *Replica) addCheckpointWaiter(waiter checkpointWaiter) {
@@ -48,7 +49,7 @@ func (r *Replica) addCheckpointWaiter(waiter checkpointWaiter) {
 		err = ErrOverloaded
 	}
 	if err != nil {
-		waiter.done(protocol.ManifestEntry{}, err)
+		waiter.done(err)
 		return
 	}
 	waiter.height = r.follower.applied.Header.Height
@@ -58,39 +59,12 @@ func (r *Replica) addCheckpointWaiter(waiter checkpointWaiter) {
 
 func (r *Replica) forwardCheckpointRequests() {
 	r.sendCheckpointRequest(r.checkpoints.waiters)
-	r.requestDeliveryCheckpoints()
-	if r.hasUncoveredBatchBeforeTrustRoot() {
-		r.sendCheckpointRequest([]checkpointWaiter{{height: r.follower.applied.Header.Height}})
-	}
-}
-
-// requestDeliveryCheckpoints expedites the checkpoints that undelivered messages need. It also names
-// the first senders, because a request for all chains is slower, and is refused while one is blocked.
-func (r *Replica) requestDeliveryCheckpoints() {
-	if r.delivery == nil {
-		return
-	}
-	height, senders := r.delivery.FindUnprovableMessages(smallQuota)
-	if height == 0 {
-		return
-	}
-	waiters := []checkpointWaiter{{height: height}}
-	for _, id := range senders {
-		if entry, _, err := r.ledger.FindManifestEntry(id); err == nil && entry.BatchHeight <= height {
-			waiters = append(waiters, checkpointWaiter{chain: &id})
+	if requester, isRequester := r.delivery.(engine.CheckpointRequester); isRequester {
+		for _, request := range requester.ListCheckpointRequests(smallQuota) {
+			message := &checkpointRequest{chains: request.Chains, coverHeight: request.CoverHeight}
+			r.sendMessage(r.leader.current, peer.LaneReplica, encodeMessage(kindCheckpointRequest, message))
 		}
 	}
-	r.sendCheckpointRequest(waiters)
-}
-
-// hasUncoveredBatchBeforeTrustRoot reports that messages may wait for a checkpoint, because the node cannot prove them from their batch.
-func (r *Replica) hasUncoveredBatchBeforeTrustRoot() bool {
-	tip := &r.follower.applied.Header
-	if _, isKnown := r.config.Verifier.FindEpoch(tip.Epoch - 1); tip.Epoch == 0 || isKnown {
-		return false
-	}
-	oldest, found := r.ledger.FindOldestUncovered(r.machine.IsChainBlocked)
-	return found && oldest <= tip.EpochStart
 }
 
 func (r *Replica) sendCheckpointRequest(waiters []checkpointWaiter) {
@@ -143,7 +117,7 @@ func (r *Replica) takeRequestedCheckpoints() []protocol.ChainID {
 	case expediter.wasLate:
 	case r.isFullCheckpointRequested():
 		return r.ledger.AppendOldestUncovered(ids, quota, math.MaxInt64)
-	case r.stateSync.AreCheckpointsRequested():
+	case r.engine.AreCheckpointsRequested():
 		return r.ledger.AppendOldestUncovered(ids, quota, now.Add(-interval/minAgeDivisor))
 	}
 	return ids
@@ -151,17 +125,15 @@ func (r *Replica) takeRequestedCheckpoints() []protocol.ChainID {
 
 func (r *Replica) resolveCheckpointRequests() {
 	r.checkpoints.waiters = slices.DeleteFunc(r.checkpoints.waiters, func(waiter checkpointWaiter) bool {
-		var entry protocol.ManifestEntry
 		var err error
 		isDone := r.follower.applied.Header.ReplayFrom > waiter.height
 		if waiter.chain != nil {
-			if _, err = r.ledger.ReadChain(*waiter.chain); err == nil {
-				entry, _, err = r.ledger.FindManifestEntry(*waiter.chain)
-			}
-			isDone = err != nil || entry.BatchHeight > waiter.height
+			var height protocol.BatchHeight
+			height, err = r.ledger.ReadCheckpointHeight(*waiter.chain)
+			isDone = err != nil || height > waiter.height
 		}
 		if isDone {
-			waiter.done(entry, err)
+			waiter.done(err)
 		}
 		return isDone
 	})
@@ -184,8 +156,7 @@ func (r *Replica) refuseBlockedCheckpointRequests() {
 			isBlocked = r.machine.IsChainBlocked(*waiter.chain)
 		}
 		if isBlocked {
-			waiter.done(protocol.ManifestEntry{},
-				fmt.Errorf("%w: too few validators run a requested chain of partition %d for a quorum", ErrOverloaded, r.config.Partition))
+			waiter.done(fmt.Errorf("%w: too few validators run a requested chain of partition %d for a quorum", ErrOverloaded, r.config.Partition))
 		}
 		return isBlocked
 	})
@@ -193,7 +164,7 @@ func (r *Replica) refuseBlockedCheckpointRequests() {
 
 func (r *Replica) failCheckpointRequests(cause error) {
 	for _, waiter := range r.checkpoints.waiters {
-		waiter.done(protocol.ManifestEntry{}, cause)
+		waiter.done(cause)
 	}
 	r.checkpoints = checkpointRequests{}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	v3 "github.com/corvane-pay/cairn/internal/engine/v3"
 	"github.com/corvane-pay/cairn/internal/ledger"
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -19,13 +20,13 @@ func buildBatchWithColdSequence(t *testing.T, sequence protocol.Sequence) (*test
 	n := c.nodes[0]
 	require.NoError(t, n.submitOperation(c.newTransfer(0, 1, 0)).Err)
 	c.RunFor(3 * n.network.CheckpointInterval)
-	payer, err := n.ledger.ReadChain(0)
+	payer, err := n.getLedger().ReadChain(0)
 	require.NoError(t, err)
 	require.EqualValues(t, 1, payer.CountEntries(chain.MapColdChannels))
 
 	header, transfer := n.follower.applied.Header, c.newTransfer(0, 1, 0)
 	header.Height, header.Parent = header.Height+1, header.ComputeHash()
-	built, err := n.ledger.Build(ledger.Input{
+	built, err := n.getLedger().Build(ledger.Input{
 		Timestamp: header.Timestamp, Epoch: &c.committee.Record,
 		Operations: []chain.Request{{Operation: transfer, Digest: transfer.ComputeDigest(n.network.ID), Key: ownerSigner.PublicKey()}},
 	})
@@ -35,12 +36,12 @@ func buildBatchWithColdSequence(t *testing.T, sequence protocol.Sequence) (*test
 	block := &built.Body.Blocks[0]
 	block.Outgoing[0].Sequence = sequence
 	batch := c.committee.CertifyBatch(header, built.Body)
-	if _, err = n.ledger.ExecuteCertified(&batch.Certificate.Header, batch.Body, batch.Summary); err != nil {
+	if _, err = n.getLedger().ExecuteCertified(&batch.Certificate.Header, batch.Body, batch.Summary); err != nil {
 		_, stateHash, _ := strings.Cut(err.Error(), ", expected ")
 		require.NoError(t, block.StateHash.UnmarshalText([]byte(stateHash)))
 		batch = c.committee.CertifyBatch(header, built.Body)
 	}
-	_, err = n.ledger.ExecuteCertified(&batch.Certificate.Header, batch.Body, batch.Summary)
+	_, err = n.getLedger().ExecuteCertified(&batch.Certificate.Header, batch.Body, batch.Summary)
 	require.NoError(t, err, "only the cold channel may contradict the batch")
 	return n, batch
 }
@@ -57,7 +58,7 @@ func TestVoterAndArchiveCheckTheSequenceOfAColdChannel(t *testing.T) {
 			require.ErrorIs(t, err, test.expected, "voter")
 
 			n.config.Archive = true
-			_, err = n.executeCertified(batch)
+			_, err = n.executeCertified(v3.WrapBatch(batch))
 			require.ErrorIs(t, err, test.expected, "archive")
 		})
 	}

@@ -5,13 +5,12 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/corvane-pay/cairn/internal/ledger"
+	"github.com/corvane-pay/cairn/internal/engine"
+	"github.com/corvane-pay/cairn/internal/engine/versions"
 	"github.com/corvane-pay/cairn/internal/node/eventloop"
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
-	"github.com/corvane-pay/cairn/internal/replica/delivery"
-	"github.com/corvane-pay/cairn/internal/replica/statesync"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
@@ -28,9 +27,6 @@ type Options struct {
 	// MaxPendingOperations and MaxPendingBytes bound the mempool.
 	MaxPendingOperations int
 	MaxPendingBytes      int
-	// MaxChannelBacklog is the number of undelivered messages at which a channel
-	// admits no more payments.
-	MaxChannelBacklog uint64
 	// MaintenanceInterval is the period of forwarding again, pruning and polling for epochs.
 	MaintenanceInterval time.Duration
 	// CensorshipTimeout is how long a leader with spare capacity may leave out an operation.
@@ -46,9 +42,8 @@ type Options struct {
 
 	Consensus consensus.Timing
 	Proposals consensus.ProposalOptions
-	Ledger    ledger.Options
-	Delivery  delivery.Options
-	StateSync statesync.Options
+	// Options is flattened in the keys of testing.internal_options.
+	versions.Options `mapstructure:",squash"`
 }
 
 // DefaultOptions returns the production settings.
@@ -59,7 +54,6 @@ func DefaultOptions() Options {
 		MaxBatchMessages:     16384,
 		MaxPendingOperations: 16384,
 		MaxPendingBytes:      32 << 20,
-		MaxChannelBacklog:    10_000,
 		MaintenanceInterval:  500 * time.Millisecond,
 		CensorshipTimeout:    3 * time.Second,
 		FetchTimeout:         time.Second,
@@ -70,16 +64,14 @@ func DefaultOptions() Options {
 
 		Consensus: consensus.DefaultTiming(),
 		Proposals: consensus.DefaultProposalOptions(),
-		Ledger:    ledger.DefaultOptions(),
-		Delivery:  delivery.DefaultOptions(),
-		StateSync: statesync.DefaultOptions(),
+		Options:   versions.DefaultOptions(),
 	}
 }
 
 // Observer receives, on the loop, the events that an independent checker needs.
 type Observer interface {
 	ObserveVote(partition protocol.PartitionID, vote consensus.ObservedVote)
-	ObserveChainState(partition protocol.PartitionID, id protocol.ChainID, state ledger.ChainState, cause error)
+	ObserveChainState(partition protocol.PartitionID, id protocol.ChainID, state engine.ChainState, cause error)
 	ObserveFailure(partition protocol.PartitionID, cause error)
 }
 
@@ -95,7 +87,7 @@ type Config struct {
 	Log       *storage.Log
 	Recovered storage.Recovered
 	// RestoreBudget is shared by the replicas of a node.
-	RestoreBudget *statesync.Budget
+	RestoreBudget *versions.Budget
 	// AdmitsForgeries, if set, reports an injected fault: admission accepts every signature.
 	AdmitsForgeries func() bool
 

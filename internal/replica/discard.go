@@ -6,7 +6,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/corvane-pay/cairn/internal/ledger"
+	"github.com/corvane-pay/cairn/internal/engine"
+	"github.com/corvane-pay/cairn/internal/engine/versions"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/batchlog"
 	"github.com/corvane-pay/cairn/internal/storage"
@@ -77,7 +78,7 @@ func (r *Replica) FindEarliestStateHeight() (height protocol.BatchHeight, hasSta
 
 // ReadLockedBatch returns the batch on which the replica holds a lock, with that lock as its certificate. It returns nil if there
 // is none, or if the replica lacks the body or has stopped one of its chains (P3). It is safe for concurrent use.
-func (r *Replica) ReadLockedBatch(ctx context.Context) (*protocol.CertifiedBatch, error) {
+func (r *Replica) ReadLockedBatch(ctx context.Context) (*engine.Batch, error) {
 	var lock *protocol.Certificate
 	var body []byte
 	done := make(chan struct{})
@@ -95,12 +96,12 @@ func (r *Replica) ReadLockedBatch(ctx context.Context) (*protocol.CertifiedBatch
 	if body == nil {
 		return nil, nil
 	}
-	batch, err := protocol.DecodeCertifiedBatch(r.network, r.config.Partition, lock, body)
+	batch, err := versions.DecodeBatch(r.network, r.config.Partition, lock, body)
 	if err != nil {
 		return nil, err
 	}
-	for index := range batch.Body.Blocks {
-		if errors.Is(r.CheckChain(batch.Body.Blocks[index].Chain), ledger.ErrChainStopped) {
+	for id, isCheckpoint := range batch.Body.IterateChains {
+		if !isCheckpoint && errors.Is(r.CheckChain(id), engine.ErrChainStopped) {
 			return nil, nil
 		}
 	}

@@ -14,7 +14,7 @@ func (r *Replica) dispatchMessage(from protocol.PublicKey, lane peer.Lane, paylo
 		r.recordEarlierAnswer(from, payload)
 		return r.machine.HandleMessage(r.config.Loop.Now(), from, payload)
 	case peer.LaneSnapshots:
-		return r.stateSync.HandleMessage(from, payload)
+		return r.engine.HandleSnapshotMessage(from, payload)
 	case peer.LaneDelivery:
 		if !r.isParticipating() {
 			return nil
@@ -72,7 +72,7 @@ func (r *Replica) reportInvalidMessage(from protocol.PublicKey, err error) {
 func (r *Replica) HandleUnreachable(key protocol.PublicKey) {
 	r.postTask(func() {
 		r.machine.HandleUnreachable(r.config.Loop.Now(), key)
-		r.stateSync.HandleUnreachable(key)
+		r.engine.HandleUnreachable(key)
 		r.fetcher.AbandonSource(key, r.config.Loop.Now())
 	})
 }

@@ -1,5 +1,5 @@
 // Package replica drives one partition on one node. It connects the consensus machine,
-// the batch log, the ledger, the mempool, delivery and state sync. It owns the execution
+// the batch log, the mempool and the engine, which executes, delivers and restores. It owns the execution
 // and the signature checks of proposals, the single start-up path, when to catch up from
 // peers, and the retention, scrub and refill of the log.
 //
@@ -9,5 +9,5 @@
 //
 // All state is confined to the partition's event loop, as loop.go describes. Exported methods
 // are safe to call from any goroutine; their callbacks run on the loop and must not
-// block. The package may import every package below internal/node/api.
+// block. The package may import every package below internal/node/api, except the implementations of package engine.
 package replica

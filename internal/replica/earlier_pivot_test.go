@@ -45,7 +45,7 @@ func TestJoinerRestoresAnEarlierPivotThanTheOneThatResetItsLog(t *testing.T) {
 					} else {
 						restartWithEmptyDisks([]*testNode{joiner})
 					}
-					c.waitUntil("search", func() bool { return joiner.stateSync.IsSearching() && !joiner.stateSync.IsAwaitingSlot() })
+					c.waitUntil("search", func() bool { return joiner.Replica.engine.IsSearching() && !joiner.Replica.engine.IsAwaitingSlot() })
 					joiner.HandleMessage(faulty.self, peer.LaneSnapshots, codec.AppendList([]byte{kindOffer}, []protocol.Certificate{*offered}))
 					c.waitUntil("filled log", func() bool {
 						return joiner.log.FirstHeight() == offered.Header.ReplayFrom && joiner.log.DurableHeight() >= offered.Header.Height

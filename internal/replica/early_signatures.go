@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
 )
@@ -17,7 +17,7 @@ type earlyJob struct {
 }
 
 // listSignatureChecks returns the checks of requests, except for committee changes, which have no owner signature.
-func listSignatureChecks(requests []chain.Request) []protocol.SignatureCheck {
+func listSignatureChecks(requests []engine.Request) []protocol.SignatureCheck {
 	checks := make([]protocol.SignatureCheck, 0, len(requests))
 	for index := range requests {
 		if requests[index].Operation.Kind != protocol.OperationChangeCommittee {

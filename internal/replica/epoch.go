@@ -4,22 +4,19 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
 // learnEpochs gives the verifier the committee changes that a certified batch
 // switches to or decides. A decided one also goes to the validator's other partitions.
-func (r *Replica) learnEpochs(batch *protocol.CertifiedBatch) {
-	if change := batch.Body.EpochChange; change != nil {
+func (r *Replica) learnEpochs(batch *engine.Batch) {
+	if change := batch.Body.FindEpochChange(); change != nil {
 		r.addEpochChange(change)
 	}
-	adminIndex := len(batch.Body.Blocks) - 1
-	if adminIndex < 0 || batch.Body.Blocks[adminIndex].FindCommitteeChange() == nil {
-		return
-	}
-	change := batch.ProveBlock(adminIndex)
-	if r.addEpochChange(change) && r.isParticipating() {
+	change := batch.Body.ProveCommitteeChange(batch.Certificate)
+	if change != nil && r.addEpochChange(change) && r.isParticipating() {
 		payload := encodeMessage(kindEpochResponse, &epochResponse{[]protocol.EpochChange{*change}})
 		for partition := range r.network.PartitionCount {
 			r.config.Sender.Send(r.self, protocol.PartitionID(partition), peer.LaneReplica, payload)

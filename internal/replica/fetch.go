@@ -31,7 +31,7 @@ func (r *Replica) newCatchUp() catchUp {
 		Partition: r.config.Partition, Archive: r.config.Archive, Verifier: r.config.Verifier, Log: r.config.Log, ReadBatches: r.readLoggedBatches,
 		Flow: r.config.RestoreBudget.GetFlowController(), Rand: r.config.Rand, MinTimeout: r.options.FetchTimeout, MaxBytes: r.options.FetchBytes,
 		ListPeers: r.listPeerKeys, Offload: r.offloadTask, ResponseKind: byte(kindBatchResponse),
-		IsRestoreQueued: func() bool { return r.stateSync.IsAwaitingSlot() },
+		IsRestoreQueued: func() bool { return r.engine.IsAwaitingSlot() },
 		IsBatchQueued: func(height protocol.BatchHeight) bool {
 			return r.log.DurableHeight() < height && height < r.log.NextHeight()
 		},
@@ -56,7 +56,7 @@ func (r *Replica) fetchMissingBatches() {
 	if r.startup.pivot == nil || r.fork.isRefuted || r.log.NextHeight() > r.getTargetCertificate().Header.Height {
 		fetcher.RecordProgress()
 		if r.startup.isRestoring && r.ledger != nil {
-			r.stateSync.CancelRestore()
+			r.engine.CancelRestore()
 			r.startup.isRestoring = false
 		}
 		return

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/batchlog"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
@@ -24,7 +25,7 @@ type follower struct {
 	machineTip *protocol.Certificate
 
 	// decoded holds logged batches that the ledger is about to apply.
-	decoded          map[protocol.BatchHeight]*protocol.CertifiedBatch
+	decoded          map[protocol.BatchHeight]*engine.Batch
 	isReading        bool
 	isExecuting      bool
 	isApplyScheduled bool
@@ -42,7 +43,7 @@ func (r *Replica) handleCertified(certified consensus.Certified) {
 		return
 	}
 	if executed := r.candidates.byHash[certified.HeaderHash]; executed != nil && r.delivery != nil {
-		r.delivery.AnnounceCertificate(certified.Certificate, executed.execution.Summary.Bundles)
+		r.delivery.AnnounceCertificate(certified.Certificate, executed.execution.Body())
 	}
 	r.log.BufferBatch(certified)
 	r.appendBufferedBatches()
@@ -88,7 +89,7 @@ func (r *Replica) appendBatch(batch batchlog.Batch) bool {
 	case err != nil:
 		r.stopPartition(err)
 	case executed != nil:
-		r.follower.decoded[height] = &protocol.CertifiedBatch{Certificate: batch.Certificate, Body: executed.execution.Body, Summary: executed.execution.Summary}
+		r.follower.decoded[height] = &engine.Batch{Certificate: batch.Certificate, Body: executed.execution.Body()}
 	}
 	return err == nil
 }

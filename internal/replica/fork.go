@@ -181,7 +181,7 @@ func (r *Replica) findConfirmedBatch(first, last protocol.BatchHeight, anchor *p
 		case err != nil:
 		case batch.Certificate.Header.Timestamp > anchor.EpochStart:
 			return 0, nil
-		case len(batch.Body.Blocks) > 0 && !r.isAfterRetirement(&batch.Certificate.Header):
+		case batch.Body.CountItems().Blocks > 0 && !r.isAfterRetirement(&batch.Certificate.Header):
 			return height, nil
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/corvane-pay/cairn/internal/ledger"
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
 )
@@ -75,7 +75,7 @@ func (r *Replica) MeasureAge(certificate *protocol.Certificate) time.Duration {
 // CheckChain returns the refusal of a chain that is stopped, refused or being restored (P2, P3).
 func (r *Replica) CheckChain(id protocol.ChainID) error {
 	unavailable := r.status.Load().UnavailableChains
-	index, found := slices.BinarySearchFunc(unavailable, id, func(each ledger.UnavailableChain, id protocol.ChainID) int {
+	index, found := slices.BinarySearchFunc(unavailable, id, func(each engine.UnavailableChain, id protocol.ChainID) int {
 		return cmp.Compare(each.Chain, id)
 	})
 	if !found {

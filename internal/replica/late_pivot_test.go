@@ -61,7 +61,7 @@ func (n *testNode) recordStates() map[protocol.BatchHeight][]chainDigest {
 	n.Subscribe(func(batch *protocol.CertifiedBatch) {
 		height := batch.Certificate.Header.Height
 		for _, account := range n.cluster.accounts {
-			state, err := n.ledger.ReadChain(account.ID)
+			state, err := n.getLedger().ReadChain(account.ID)
 			require.NoError(n.cluster.t, err)
 			states[height] = append(states[height], chainDigest{state.ComputeStateHash(), state.BlockHash(), state.OutboxCount()})
 		}
@@ -83,7 +83,7 @@ func (c *busyCluster) requireStatesOfArchive(joiner *testNode) {
 	}
 	require.Zero(c.t, joiner.traffic.DeclinedOperations)
 	for _, account := range c.accounts {
-		state, err := joiner.ledger.ReadChain(account.ID)
+		state, err := joiner.getLedger().ReadChain(account.ID)
 		require.NoError(c.t, err)
 		require.NoError(c.t, state.VerifyPages())
 	}
@@ -94,27 +94,27 @@ func TestStatesAfterALatePivotEqualTheArchivesAtEveryHeight(t *testing.T) {
 	joiner := c.nodes[3]
 	restartWithEmptyDisks([]*testNode{joiner})
 	c.requireStatesOfArchive(joiner)
-	require.True(t, joiner.stateSync.Progress().UsedLatePivot)
+	require.True(t, joiner.Replica.engine.Progress().UsedLatePivot)
 }
 
 // statesync crashes a download after each event. This covers the log, the ledger and the fence as well.
 func TestStatesEqualTheArchivesAfterACrashInEachStageOfALatePivot(t *testing.T) {
 	for stage, isReached := range map[string]func(*testNode) bool{
-		"first manifest stored": func(n *testNode) bool { return n.stateSync.Progress().TotalBytes > 0 },
+		"first manifest stored": func(n *testNode) bool { return n.Replica.engine.Progress().TotalBytes > 0 },
 		"half of the first pass": func(n *testNode) bool {
-			return n.startup.pivot == nil && n.stateSync.Progress().DownloadedBytes > 512<<10
+			return n.startup.pivot == nil && n.Replica.engine.Progress().DownloadedBytes > 512<<10
 		},
-		"between the passes": func(n *testNode) bool { return n.stateSync.Progress().TotalBytes > 0 && n.stateSync.IsAwaitingSlot() },
-		"late pivot chosen":  func(n *testNode) bool { return n.stateSync.Progress().UsedLatePivot },
+		"between the passes": func(n *testNode) bool { return n.Replica.engine.Progress().TotalBytes > 0 && n.Replica.engine.IsAwaitingSlot() },
+		"late pivot chosen":  func(n *testNode) bool { return n.Replica.engine.Progress().UsedLatePivot },
 		"log tail fetched": func(n *testNode) bool {
-			return n.stateSync.Progress().UsedLatePivot && n.log.NextHeight() > n.startup.pivot.Header.Height
+			return n.Replica.engine.Progress().UsedLatePivot && n.log.NextHeight() > n.startup.pivot.Header.Height
 		},
 		"savepoint committed": func(n *testNode) bool {
-			return n.stateSync.Progress().UsedLatePivot && len(n.config.Store.ListSavepoints()) > 0
+			return n.Replica.engine.Progress().UsedLatePivot && len(n.config.Store.ListSavepoints()) > 0
 		},
-		"ledger opened":  func(n *testNode) bool { return n.stateSync.Progress().UsedLatePivot && n.ledger != nil },
-		"pivot replayed": func(n *testNode) bool { return n.stateSync.Progress().UsedLatePivot && n.follower.applied != nil },
-		"serving":        func(n *testNode) bool { return n.stateSync.Progress().UsedLatePivot && n.isServing() },
+		"ledger opened":  func(n *testNode) bool { return n.Replica.engine.Progress().UsedLatePivot && n.ledger != nil },
+		"pivot replayed": func(n *testNode) bool { return n.Replica.engine.Progress().UsedLatePivot && n.follower.applied != nil },
+		"serving":        func(n *testNode) bool { return n.Replica.engine.Progress().UsedLatePivot && n.isServing() },
 	} {
 		for crash, keptFraction := range map[string]float64{"kill": 1, "power loss": 0} {
 			t.Run(stage+"/"+crash, func(t *testing.T) {

@@ -3,7 +3,7 @@ package replica
 import (
 	"time"
 
-	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
 	"github.com/corvane-pay/cairn/internal/replica/proposer"
@@ -52,17 +52,19 @@ func (r *Replica) followNextProposer() {
 		return
 	}
 	r.leader.next = next
-	var proposed []chain.Request
+	var proposed []engine.Request
 	if isProposed {
-		proposed = r.candidates.byHash[headerHash].execution.Authorizations
+		proposed = r.candidates.byHash[headerHash].execution.Authorizations()
 	}
 	r.mempool.SetProposer(next, proposed)
 }
 
 // recordBatchDuration adapts the batch size, and ends the term of this node if it leads slowly.
-func (r *Replica) recordBatchDuration(batch *protocol.CertifiedBatch, executed *candidate) {
+func (r *Replica) recordBatchDuration(batch *engine.Batch, executed *candidate) {
+	counts := batch.Body.CountItems()
 	duration, isSlowLeader := r.policy.RecordBatch(r.config.Loop.Now(), proposer.AppliedBatch{
-		CertifiedBatch: batch, IsOwnProposal: executed.selection != nil, RoundTrip: r.machine.MarginRoundTrip(),
+		Certificate: batch.Certificate, Counts: counts,
+		IsOwnProposal: executed.selection != nil, RoundTrip: r.machine.MarginRoundTrip(),
 		CommitDuration: r.machine.GetCommitDuration(batch.Certificate.Header.Height),
 		MarginOverrun:  r.machine.GetMarginOverrun(batch.Certificate.Header.Height),
 		Lag:            r.machine.HighestCertificate().Header.Timestamp.Sub(batch.Certificate.Header.Timestamp),
@@ -70,7 +72,7 @@ func (r *Replica) recordBatchDuration(batch *protocol.CertifiedBatch, executed *
 	if batch.Certificate.Round > 0 {
 		r.policy.RecordFailover()
 	}
-	r.serveJoiners(batch, duration, executed.localDuration)
+	r.serveJoiners(batch.Certificate, counts.Checkpoints, duration, executed.localDuration)
 	if isSlowLeader {
 		r.machine.ResignLeadership()
 	}

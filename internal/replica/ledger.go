@@ -1,15 +1,11 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 
-	"github.com/corvane-pay/cairn/internal/ledger"
-	"github.com/corvane-pay/cairn/internal/node/peer"
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
-	"github.com/corvane-pay/cairn/internal/replica/delivery"
-	"github.com/corvane-pay/cairn/internal/storage"
 )
 
 // openLedger opens the store's latest savepoint, which must exist, and starts to apply the log.
@@ -25,22 +21,19 @@ func (r *Replica) openLedger() error {
 		return fmt.Errorf("savepoint %d needs batch %d, but the log has %d to %d",
 			savepoint.Height(), pivot.Header.ReplayFrom, r.log.FirstHeight(), r.log.NextHeight()-1)
 	}
-	var opened *ledger.Ledger
-	ledger, err := ledger.Open(ledger.Config{
-		Options: r.options.Ledger, Network: r.network, Verifier: r.config.Verifier, Partition: r.config.Partition,
-		Loop: &r.startup.storeLoop, Store: r.config.Store, Logger: r.config.Logger,
-		ReadBatch: r.readBatch, FetchSnapshot: r.stateSync.ReplaceChain, MayDropLog: r.mayDropLog,
-		OnChainStateChange: func(id protocol.ChainID, state ledger.ChainState, cause error) {
+	var opened engine.Executor
+	ledger, err := r.engine.Open(engine.ExecutorConfig{
+		PreviouslyUnavailable: r.unavailableChains, MayDropLog: r.mayDropLog,
+		OnChainStateChange: func(id protocol.ChainID, state engine.ChainState, cause error) {
 			r.handleLedgerReport(func() {
-				if opened != nil && opened != r.ledger && state == ledger.StateStopped {
+				if opened != nil && opened != r.ledger && state == engine.StateStopped {
 					r.keepStoppedChains(opened, cause)
 				}
 				r.handleChainStateChange(id, state, cause)
 			})
 		},
-		OnFailure:             func(cause error) { r.handleLedgerReport(func() { r.stopPartition(cause) }) },
-		PreviouslyUnavailable: r.unavailableChains, Heads: r.startup.heads,
-	}, savepoint)
+		OnFailure: func(cause error) { r.handleLedgerReport(func() { r.stopPartition(cause) }) },
+	})
 	if err != nil {
 		return err
 	}
@@ -85,7 +78,7 @@ func (r *Replica) closeLedger(cause error) {
 }
 
 // keepStoppedChains passes a chain that a closed ledger has stopped for cause to the next ledger (P3).
-func (r *Replica) keepStoppedChains(closed *ledger.Ledger, cause error) {
+func (r *Replica) keepStoppedChains(closed engine.Executor, cause error) {
 	if r.ledger != nil {
 		r.stopPartition(cause) // The next ledger already runs the chain.
 		return
@@ -103,29 +96,22 @@ func (r *Replica) startDelivery() {
 	}
 	r.config.Logger.Info("the ledger is current", "height", applied.Header.Height)
 	r.config.Store.DiscardPrefetch()
-	r.ledger.PreloadChains()
 	r.mempool.Open(r.ledger, &applied.Header)
-	r.delivery = delivery.Start(delivery.Config{
-		Partition: r.config.Partition, Self: r.self, Verifier: r.config.Verifier, Loop: r.config.Loop, Ledger: r.ledger,
-		Send: r.sendDeliveryMessage, IsChainBlocked: r.machine.IsChainConfirmedBlocked, MaxChannelBacklog: r.options.MaxChannelBacklog,
+	r.delivery = r.ledger.StartStreams(engine.StreamConfig{
+		IsChainBlocked: r.machine.IsChainBlocked, IsChainConfirmedBlocked: r.machine.IsChainConfirmedBlocked,
 		GetBatchLimit: func() int { return min(r.policy.GetCostLimit(0), r.options.MaxBatchMessages) },
-		ReadBatch:     r.readBatch, Logger: r.config.Logger, Rand: r.config.Rand, Options: r.options.Delivery,
-	}, applied, r.ledger.ListSenders())
+	}, applied)
 	r.enterStage(stageParticipating)
 	r.publishStatus()
 }
 
-func (r *Replica) sendDeliveryMessage(to protocol.PublicKey, partition protocol.PartitionID, payload []byte) {
-	r.config.Sender.Send(to, partition, peer.LaneDelivery, payload)
-}
-
 // handleChainStateChange runs inside calls to the ledger, so it defers its use of the ledger.
-func (r *Replica) handleChainStateChange(id protocol.ChainID, state ledger.ChainState, cause error) {
+func (r *Replica) handleChainStateChange(id protocol.ChainID, state engine.ChainState, cause error) {
 	if r.config.Observer != nil {
 		r.config.Observer.ObserveChainState(r.config.Partition, id, state, cause)
 	}
-	if state == ledger.StateRunning && r.isParticipating() {
-		r.delivery.TrackSender(id)
+	if state == engine.StateRunning && r.isParticipating() {
+		r.delivery.HandleRepairedChain(id)
 	}
 	if !r.isAnnouncementPosted {
 		r.isAnnouncementPosted = true
@@ -144,17 +130,6 @@ func (r *Replica) announceUnavailableChains() {
 		ids[index] = unavailable.Chain
 	}
 	r.machine.SetUnavailableChains(r.config.Loop.Now(), ids)
-	r.stateSync.SetUnavailableChains(listUnservedChains(r.unavailableChains))
+	r.engine.SetUnavailableChains(r.unavailableChains)
 	r.publishStatus()
-}
-
-// listUnservedChains omits the chains that are refused for damage on this disk. Their
-// other pages are intact, and may be those that every other holder has lost.
-func listUnservedChains(chains []ledger.UnavailableChain) (ids []protocol.ChainID) {
-	for _, unavailable := range chains {
-		if unavailable.State != ledger.StateRefused || !errors.Is(unavailable.Cause, storage.ErrCorrupt) {
-			ids = append(ids, unavailable.Chain)
-		}
-	}
-	return ids
 }

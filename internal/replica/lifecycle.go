@@ -90,7 +90,7 @@ func (r *Replica) stopPartition(cause error) {
 	if r.config.Observer != nil {
 		r.config.Observer.ObserveFailure(r.config.Partition, cause)
 	}
-	r.stateSync.Close()
+	r.engine.Close()
 	r.closeLedger(r.failure)
 }
 

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 
+	"github.com/corvane-pay/cairn/internal/engine"
+	"github.com/corvane-pay/cairn/internal/engine/versions"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/storage"
@@ -15,7 +17,11 @@ func (r *Replica) ReadBatch(height protocol.BatchHeight) (*protocol.CertifiedBat
 	if err := r.checkBatchLinked(height); err != nil {
 		return nil, err
 	}
-	return r.readBatch(height)
+	batch, err := r.readBatch(height)
+	if err != nil {
+		return nil, err
+	}
+	return engine.UnwrapBatch(batch)
 }
 
 // checkBatchLinked returns an error for a validator's batch below the gap of a restore, if a retired committee has certified
@@ -39,7 +45,7 @@ func (r *Replica) checkBatchLinked(height protocol.BatchHeight) error {
 }
 
 // readBatch is ReadBatch without checkBatchLinked.
-func (r *Replica) readBatch(height protocol.BatchHeight) (batch *protocol.CertifiedBatch, err error) {
+func (r *Replica) readBatch(height protocol.BatchHeight) (batch *engine.Batch, err error) {
 	err = r.visitBatches(height, 1, func(certificate *protocol.Certificate, body []byte) (err error) {
 		batch, err = r.decodeBatch(certificate, body)
 		return err
@@ -98,8 +104,8 @@ func (r *Replica) decodeLoggedCertificate(height protocol.BatchHeight, encoded [
 	return certificate, nil
 }
 
-func (r *Replica) decodeBatch(certificate *protocol.Certificate, encodedBody []byte) (*protocol.CertifiedBatch, error) {
-	batch, err := protocol.DecodeCertifiedBatch(r.network, r.config.Partition, certificate, encodedBody)
+func (r *Replica) decodeBatch(certificate *protocol.Certificate, encodedBody []byte) (*engine.Batch, error) {
+	batch, err := versions.DecodeBatch(r.network, r.config.Partition, certificate, encodedBody)
 	if err != nil {
 		return nil, fmt.Errorf("batch %d of partition %d: %w", certificate.Header.Height, r.config.Partition, err)
 	}

@@ -121,7 +121,7 @@ func (r *Replica) resumePruningWait() {
 // isAwaitingPivot reports that no batch may be fetched during the search for a pivot.
 // A nearly full disk may hold the snapshot, but not also the batches that it replaces.
 func (r *Replica) isAwaitingPivot() bool {
-	return r.ledger != nil && !r.config.Archive && r.stateSync.IsSearching() && r.config.Store.IsLowOnSpace() && !r.isPartitionStalled()
+	return r.ledger != nil && !r.config.Archive && r.engine.IsSearching() && r.config.Store.IsLowOnSpace() && !r.isPartitionStalled()
 }
 
 // isLogRetainedForArchives reports that the log has batches below its savepoints, which reports of the configured archives would release.

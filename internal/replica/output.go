@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
 )
@@ -90,10 +90,10 @@ func (r *Replica) castVote() {
 		return
 	}
 	execution := r.candidates.byHash[headerHash].execution
-	r.ledger.ExecuteRepairedChains(execution, func(requests []chain.Request) bool {
+	excluded := r.ledger.ListExcluded(execution, func(requests []engine.Request) bool {
 		return errors.Join(r.signatures.verifyRequests(requests)...) == nil
 	})
-	r.machine.CastVote(r.gate.Now(), headerHash, r.ledger.ListExcluded(execution))
+	r.machine.CastVote(r.gate.Now(), headerHash, excluded)
 }
 
 func (r *Replica) sendConsensusMessages(messages []consensus.Message) {

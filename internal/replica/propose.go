@@ -5,10 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/corvane-pay/cairn/internal/ledger"
-	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/replica/delivery"
 	"github.com/corvane-pay/cairn/internal/replica/proposer"
 	"github.com/corvane-pay/cairn/internal/replica/timing"
 )
@@ -120,17 +118,19 @@ func (r *Replica) prepareBuild(height protocol.BatchHeight, round protocol.Round
 		return isSkipped || !isRunning
 	}
 	built := &candidate{}
-	var header *protocol.Header
+	header := &protocol.Header{}
 	var evidence []byte
 	var err error
-	var input ledger.Input
-	input, built.selection = r.selectInput(epoch, round, skipChain)
+	input := r.selectInput(epoch, round, skipChain)
+	built.selection = input.Selection
 	r.machine.SendSignatureList(r.config.Loop.Now(), listSignatureChecks(input.Operations), r.policy.LastDuration())
 	r.processOutput()
 	work = func() {
-		built.execution, err = r.ledger.Build(input)
+		input.Nonce = protocol.DrawNonce(r.config.Rand)
+		built.execution, err = r.ledger.Build(input, header)
 		if err == nil {
-			header, evidence = r.newHeader(&input, built.execution), built.selection.EncodeEvidence(round)
+			header.SplitsChecks = r.options.Proposals.ShouldSplitChecks(len(built.execution.Authorizations()))
+			evidence = built.selection.EncodeEvidence(round)
 		}
 	}
 	return work, func() {
@@ -139,7 +139,7 @@ func (r *Replica) prepareBuild(height protocol.BatchHeight, round protocol.Round
 			r.machine.ResignLeadership()
 		}
 		if err == nil && r.canProposeAt(height, round) {
-			built.headerHash, err = r.machine.Propose(r.config.Loop.Now(), header, built.execution.Summary.Encoded, evidence)
+			built.headerHash, err = r.machine.Propose(r.config.Loop.Now(), header, built.execution.Body().Encoded(), evidence)
 			r.candidates.addCandidate(built)
 		}
 		if err != nil {
@@ -148,36 +148,23 @@ func (r *Replica) prepareBuild(height protocol.BatchHeight, round protocol.Round
 	}
 }
 
-func (r *Replica) selectInput(epoch *protocol.EpochRecord, round protocol.Round, skipChain func(protocol.ChainID) bool) (ledger.Input, *delivery.Selection) {
+func (r *Replica) selectInput(epoch *protocol.EpochRecord, round protocol.Round, skipChain func(protocol.ChainID) bool) engine.BuildInput {
 	now, parent := r.config.Loop.Now(), &r.follower.applied.Header
 	// Messages come first: they complete payments, and operations cause more of them.
 	costLimit := r.policy.GetCostLimit(round)
 	reservedCost := min(proposer.OperationCost*r.mempool.CountVerified(), costLimit/operationShareDivisor)
 	selection := r.delivery.Select(round, min(costLimit-reservedCost, r.options.MaxBatchMessages), skipChain)
-	operationLimit := max(reservedCost, costLimit-len(selection.Messages)-len(selection.Acks)) / proposer.OperationCost
-	input := ledger.Input{
-		Timestamp:      max(protocol.NewTimestamp(now), parent.Timestamp, selection.MinimumTimestamp, r.findResumeTimestamp(parent)),
+	operationLimit := max(reservedCost, costLimit-selection.CountItems()) / proposer.OperationCost
+	input := engine.BuildInput{
+		Timestamp:      max(protocol.NewTimestamp(now), parent.Timestamp, selection.MinimumTimestamp(), r.findResumeTimestamp(parent)),
 		Epoch:          epoch,
 		Operations:     r.mempool.SelectRequests(min(operationLimit, r.options.MaxBatchOperations), costLimit/operationShareDivisor, skipChain),
-		Messages:       selection.Messages,
-		Acks:           selection.Acks,
+		Selection:      selection,
 		Checkpoints:    r.takeRequestedCheckpoints(),
 		MaxCheckpoints: costLimit / checkpointShareDivisor,
 		Skip:           skipChain,
 	}
-	input.Operations = slices.DeleteFunc(input.Operations, func(request chain.Request) bool { return changesOtherEpoch(request.Operation, epoch.Epoch) })
+	input.Operations = slices.DeleteFunc(input.Operations, func(request engine.Request) bool { return changesOtherEpoch(request.Operation, epoch.Epoch) })
 	input.EpochChange = r.config.Verifier.FindEpochChange(epoch.Epoch)
-	return input, selection
-}
-
-// newHeader sets the fields that Machine.Propose leaves to its caller.
-func (r *Replica) newHeader(input *ledger.Input, execution *ledger.Execution) *protocol.Header {
-	summary := execution.Summary
-	header := &protocol.Header{
-		Timestamp: input.Timestamp, BodyHash: summary.BodyHash, BlocksRoot: summary.BlocksRoot, MessagesRoot: summary.MessagesRoot,
-		ManifestRoot: execution.ManifestRoot, ReplayFrom: execution.ReplayFrom, SwitchesEpoch: summary.SwitchesEpoch,
-		SplitsChecks: r.options.Proposals.ShouldSplitChecks(len(execution.Authorizations)),
-	}
-	header.SetVersionFields(input.Epoch, execution.Body, protocol.DrawNonce(r.config.Rand))
-	return header
+	return input
 }

@@ -120,7 +120,7 @@ func isEpochMessage(lane peer.Lane, payload []byte) bool {
 // HandleMessage processes a payload from an authenticated peer and retains it.
 func (r *Replica) HandleMessage(from protocol.PublicKey, lane peer.Lane, payload []byte) {
 	size, limit := len(payload)+messageOverheadBytes, maxQueuedMessageBytes
-	if lane == peer.LaneDelivery && r.registry.HandleMessage(from, payload) {
+	if lane == peer.LaneDelivery && r.engine.InterceptStreamMessage(from, payload) {
 		return
 	}
 	if lane == peer.LaneDelivery && from != r.self && len(payload) >= minDeliveryBytes {

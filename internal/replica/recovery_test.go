@@ -91,7 +91,7 @@ func TestWaitingForARestoreSlotIsNoHalt(t *testing.T) {
 	lagging.restartProcess()
 	c.RunFor(virtualTimeout)
 
-	require.True(t, lagging.stateSync.IsAwaitingSlot())
+	require.True(t, lagging.Replica.engine.IsAwaitingSlot())
 	require.NoError(t, lagging.Status().Err)
 	require.False(t, lagging.Status().Serving)
 }
@@ -122,7 +122,7 @@ func TestHaltIsReportedAfterWaitingForARestoreSlot(t *testing.T) {
 	c.configure = func(config *Config) { config.RestoreBudget, config.Sender = budget, sender }
 	lagging.restartProcess()
 	c.RunFor(virtualTimeout)
-	require.True(t, lagging.stateSync.IsAwaitingSlot())
+	require.True(t, lagging.Replica.engine.IsAwaitingSlot())
 	require.NoError(t, lagging.Status().Err)
 
 	otherPartition.CancelRestore()
@@ -141,7 +141,7 @@ func TestSavepointWithACorruptManifestIsRestoredFromPeers(t *testing.T) {
 	c := launchCluster(t, nil)
 	n := c.nodes[0]
 	c.RunFor(5 * time.Second)
-	key := n.config.Store.LocateManifestPage(n.ledger.Manifest().Root())
+	key := n.config.Store.LocateManifestPage(n.getLedger().Manifest().Root())
 	require.NoError(t, n.engine.Write([]storage.Mutation{{Key: key[:], Value: []byte("corrupt")}}))
 
 	n.restartProcess()

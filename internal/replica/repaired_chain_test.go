@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/recovery"
 	"github.com/corvane-pay/cairn/internal/storage"
@@ -26,7 +27,7 @@ func TestChainThatIsRepairedBeforeTheVoteNeedsValidSignatures(t *testing.T) {
 			voter.restartProcess()
 			c.waitUntilReady()
 
-			entry, _, err := voter.ledger.FindManifestEntry(payer)
+			entry, _, err := voter.getLedger().FindManifestEntry(payer)
 			require.NoError(t, err)
 			store := voter.config.Store
 			require.NoError(t, store.Import([]storage.Item{{Key: store.LocateHead(payer, entry.BatchHeight), Data: []byte("damaged")}}))
@@ -49,7 +50,7 @@ func TestChainThatIsRepairedBeforeTheVoteNeedsValidSignatures(t *testing.T) {
 			others[1].loop.Pause()
 			c.waitUntil("validated proposal that excludes the chain", func() bool {
 				hash, isPending := voter.machine.FindPendingVote()
-				return isPending && slices.Contains(voter.ledger.ListExcluded(voter.candidates.byHash[hash].execution), payer)
+				return isPending && slices.Contains(voter.ledger.ListExcluded(voter.candidates.byHash[hash].execution, func([]engine.Request) bool { return false }), payer)
 			})
 			height := voter.ledger.NextHeight()
 			sender.isDropping = false

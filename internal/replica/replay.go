@@ -3,13 +3,13 @@ package replica
 import (
 	"fmt"
 
-	"github.com/corvane-pay/cairn/internal/ledger"
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
 // replayState is the progress of an open ledger toward its pivot.
 type replayState struct {
-	tail *ledger.Tail
+	tail engine.Tail
 	// isBusy is set while offloaded work owns tail.
 	isBusy bool
 	// epoch is that of the last batch in tail.
@@ -38,13 +38,13 @@ func (r *Replica) continueReplay() {
 		return
 	}
 	replay.isBusy = true
-	ledger.ReplayTail(replay.tail, func(err error) { r.runTask(func() { r.finishTail(err) }) })
+	replay.tail.Replay(func(err error) { r.runTask(func() { r.finishTail(err) }) })
 }
 
-func (r *Replica) readTail(tail *ledger.Tail) {
+func (r *Replica) readTail(tail engine.Tail) {
 	first, last := tail.NextHeight(), r.startup.pivot.Header.Height
 	var epoch protocol.Epoch
-	var committeeBatches []*protocol.CertifiedBatch
+	var committeeBatches []*engine.Batch
 	addBatch := func(certificate *protocol.Certificate, body []byte) error {
 		epoch = certificate.Header.Epoch
 		if concernsCommittee, err := tail.AddBatch(&certificate.Header, body); err != nil || !concernsCommittee {

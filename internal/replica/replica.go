@@ -4,15 +4,14 @@ import (
 	"fmt"
 	"sync/atomic"
 
-	"github.com/corvane-pay/cairn/internal/ledger"
+	"github.com/corvane-pay/cairn/internal/engine"
+	"github.com/corvane-pay/cairn/internal/engine/versions"
 	"github.com/corvane-pay/cairn/internal/node/eventloop"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/batchlog"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
-	"github.com/corvane-pay/cairn/internal/replica/delivery"
 	"github.com/corvane-pay/cairn/internal/replica/mempool"
 	"github.com/corvane-pay/cairn/internal/replica/proposer"
-	"github.com/corvane-pay/cairn/internal/replica/statesync"
 	"github.com/corvane-pay/cairn/internal/replica/timing"
 )
 
@@ -34,14 +33,13 @@ type Replica struct {
 	// gate is config.Loop, and guards the fields below. ledgerReports holds the callbacks of its open execution.
 	gate          *eventloop.Gate
 	ledgerReports []func()
-	stateSync     *statesync.Service
+	engine        engine.Engine
 
 	// stage says which of failure, ledger and delivery are set.
 	stage    stage
 	failure  error
-	ledger   *ledger.Ledger
-	delivery *delivery.Service
-	registry *delivery.Registry
+	ledger   engine.Executor
+	delivery engine.StreamProvider
 
 	startup  startupState
 	follower follower
@@ -70,11 +68,11 @@ type Replica struct {
 	// epochPollIndex selects the peer of the latest pollEpochs. It is 0 before the first.
 	epochPollIndex int
 	// unavailableChains is the list that was last announced to the committee.
-	unavailableChains    []ledger.UnavailableChain
+	unavailableChains    []engine.UnavailableChain
 	isAnnouncementPosted bool
 
 	// servingLedger is ledger while the replica serves reads, and otherwise nil.
-	servingLedger atomic.Pointer[ledger.Ledger]
+	servingLedger atomic.Pointer[engine.Executor]
 	status        atomic.Pointer[Status]
 	queue         messageQueue
 	timing        *timing.Recorder
@@ -90,7 +88,6 @@ func New(config Config) (*Replica, error) {
 		savedEpoch: config.Verifier.LatestEpoch().Epoch, gate: gate, timing: timing.NewRecorder(gate.Now),
 	}
 	r.options = &r.config.Options
-	r.registry = delivery.NewRegistry(config.Verifier, r.self, r.sendDeliveryMessage)
 	r.startup.storeLoop.Loop = config.Loop
 	r.policy = r.newPolicy()
 	r.recovery = newRecoveryMonitor(&r.config, func() []*protocol.Certificate {
@@ -101,10 +98,10 @@ func New(config Config) (*Replica, error) {
 	r.catchUp = r.newCatchUp()
 	r.refiller = newLogRefiller(r)
 	r.retention.reports = map[protocol.PublicKey]archiveReport{}
-	r.stateSync = statesync.New(statesync.Config{
-		Partition: config.Partition, Verifier: config.Verifier, Loop: &r.startup.storeLoop, Store: config.Store,
-		Sender: config.Sender, Budget: config.RestoreBudget, Logger: config.Logger,
-		Rand: config.Rand, Options: r.options.StateSync,
+	r.engine = versions.NewEngine(versions.Config{
+		Partition: config.Partition, Self: r.self, Archive: config.Archive, Verifier: config.Verifier,
+		Loop: gate, StoreLoop: &r.startup.storeLoop, Store: config.Store, ReadBatch: r.readBatch,
+		Sender: config.Sender, Budget: config.RestoreBudget, Rand: config.Rand, Logger: config.Logger, Options: &r.options.Options,
 	})
 	r.loadEarlierEpochs()
 	if err := r.recoverLog(); err != nil {

@@ -139,7 +139,7 @@ func (r *Replica) findArchivedHeight() protocol.BatchHeight {
 // findOldestRetainedSavepoint returns the oldest savepoint that a restart or a joiner may need.
 func (r *Replica) findOldestRetainedSavepoint() *storage.Savepoint {
 	savepoints := r.config.Store.ListSavepoints()
-	durableHeight, leasedHeight := r.ledger.Status().SavepointHeight, r.stateSync.FindLeasedHeight()
+	durableHeight, leasedHeight := r.ledger.Status().SavepointHeight, r.engine.FindLeasedHeight()
 	if r.config.History != nil {
 		leasedHeight = min(leasedHeight, cmp.Or(r.config.History.GetPinnedHeight(), leasedHeight))
 	}
@@ -175,9 +175,10 @@ func (r *Replica) pruneStorage() {
 	if len(released) > 0 {
 		r.log.RecordPruning(released[len(released)-1].Last + 1)
 	}
+	ledger := r.ledger
 	var err error
 	r.startup.storeLoop.Offload(func() {
-		err = errors.Join(r.config.Store.CollectGarbage(garbageHeight), r.config.Log.Prune(logHeight))
+		err = errors.Join(ledger.CollectGarbage(garbageHeight), r.config.Log.Prune(logHeight))
 		if err == nil && len(released) > 0 {
 			err = r.config.Log.ReleaseSegments(released)
 		}

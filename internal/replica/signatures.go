@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/node/eventloop"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/mempool"
@@ -54,7 +54,7 @@ type proposalSignatures struct {
 }
 
 // verifyRequests returns, for each request, nil or why it is not authorized. Any goroutine may call it.
-func (s *signatureStage) verifyRequests(requests []chain.Request) []error {
+func (s *signatureStage) verifyRequests(requests []engine.Request) []error {
 	groupSize := largeSignatureGroup
 	if len(requests) <= maxSmallGroupSignatures {
 		groupSize = smallSignatureGroup
@@ -96,12 +96,12 @@ func (s *signatureStage) verifyCheck(check *mempool.Check) []error {
 }
 
 // verifyAdmitted is verifyRequests, except that a committee change must first pass checkApprovals.
-func (s *signatureStage) verifyAdmitted(requests []chain.Request) []error {
-	if !slices.ContainsFunc(requests, func(request chain.Request) bool { return request.Operation.Change != nil }) {
+func (s *signatureStage) verifyAdmitted(requests []engine.Request) []error {
+	if !slices.ContainsFunc(requests, func(request engine.Request) bool { return request.Operation.Change != nil }) {
 		return s.verifyRequests(requests)
 	}
 	results := make([]error, len(requests))
-	var remaining []chain.Request
+	var remaining []engine.Request
 	var indexes []int
 	for index, request := range requests {
 		if change := request.Operation.Change; change != nil {
@@ -157,14 +157,14 @@ func (s *signatureStage) verifyInGroups(checks []protocol.SignatureCheck, groupS
 	return results
 }
 
-func newSignatureCheck(request *chain.Request) protocol.SignatureCheck {
+func newSignatureCheck(request *engine.Request) protocol.SignatureCheck {
 	return protocol.SignatureCheck{Key: request.Key, Digest: request.Digest, Signature: request.Operation.Signature}
 }
 
 // startLateJob runs outside the loop, after the execution. It starts to check the committee changes of
 // authorizations, and the owner signatures that isAssigned selects, except for those that the early job has or that isVerified reports.
 func (s *signatureStage) startLateJob(
-	signatures *proposalSignatures, authorizations []chain.Request,
+	signatures *proposalSignatures, authorizations []engine.Request,
 	isAssigned func(protocol.Hash) bool, isVerified func(protocol.SignatureCheck) bool,
 ) {
 	for index := range authorizations {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	v3 "github.com/corvane-pay/cairn/internal/engine/v3"
 	"github.com/corvane-pay/cairn/internal/node/eventloop"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
@@ -63,7 +64,7 @@ func TestHungStoreBoundsTheBytesOfQueuedSavesAndIsReported(t *testing.T) {
 	n.startup.storeLoop.Loop = hung
 	c.waitUntil("hung write", func() bool { return n.ledger.Status().QueuedSaves > 0 })
 	height := n.Status().AppliedHeight
-	for index := range 2 * minSaveBacklogBytes / recordBytes {
+	for index := range 2 * v3.MinSaveBacklogBytes / recordBytes {
 		operation := c.newTransfer(0, 1, 0)
 		operation.Kind, operation.Legs = protocol.OperationSetRecord, nil
 		operation.Key, operation.Value = []byte("key"), bytes.Repeat([]byte{byte(index)}, recordBytes)
@@ -75,7 +76,7 @@ func TestHungStoreBoundsTheBytesOfQueuedSavesAndIsReported(t *testing.T) {
 		require.NoError(t, err)
 		appliedBytes += len(batch.Summary.Encoded)
 	}
-	require.Less(t, appliedBytes, minSaveBacklogBytes+2*recordBytes)
+	require.Less(t, appliedBytes, v3.MinSaveBacklogBytes+2*recordBytes)
 	c.waitUntil("report", func() bool { return n.Status().Err != nil })
 	require.ErrorContains(t, n.Status().Err, "writes to store/")
 

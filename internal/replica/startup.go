@@ -6,13 +6,11 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/corvane-pay/cairn/internal/ledger"
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 	"github.com/corvane-pay/cairn/internal/replica/batchlog"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
-	"github.com/corvane-pay/cairn/internal/replica/statesync"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
@@ -26,8 +24,6 @@ type startupState struct {
 	// restoredLogEnd is the log's next height when the open savepoint was restored, or 0 for a local one.
 	// The ledger waits for the refill of the batches below it, since another restore would choose the same pivot.
 	restoredLogEnd protocol.BatchHeight
-	// heads holds those of the pivot that is being downloaded.
-	heads *ledger.VerifiedHeads
 	// isRestoring covers the search for a pivot and its download.
 	isRestoring     bool
 	isImporting     bool
@@ -42,7 +38,7 @@ type startupState struct {
 func (r *Replica) recoverLog() error {
 	config, follower := &r.config, &r.follower
 	first, last := config.Log.Bounds()
-	follower.decoded = map[protocol.BatchHeight]*protocol.CertifiedBatch{}
+	follower.decoded = map[protocol.BatchHeight]*engine.Batch{}
 	if config.Recovered.Damaged {
 		config.Logger.Error("the batch log is damaged; fetching the lost batches from peers", "last_height", last)
 	}
@@ -156,16 +152,15 @@ func (r *Replica) startRestore() {
 	if r.startup.isRestoring {
 		return
 	}
-	r.startup.isRestoring, r.startup.heads = true, ledger.NewVerifiedHeads(&r.options.Ledger)
-	r.stateSync.Restore(statesync.RestoreCallbacks{
-		IsAcceptable: r.isPivotAcceptable, CountUnreplayed: r.countUnreplayedBatches, OnHead: r.startup.heads.AddHead,
+	r.startup.isRestoring = true
+	r.engine.Restore(engine.RestoreCallbacks{
+		IsAcceptable: r.isPivotAcceptable, CountUnreplayed: r.countUnreplayedBatches,
 		IsLinked: r.isPivotLinked, OnRejected: r.linkPivots,
 		OnPivot: func(pivot *protocol.Certificate, proceed func()) {
 			r.runTask(func() {
 				r.config.Logger.Info("restoring from peers", "pivot", pivot.Header.Height, "replay_from", pivot.Header.ReplayFrom,
-					"late", r.stateSync.Progress().UsedLatePivot)
+					"late", r.engine.Progress().UsedLatePivot)
 				r.closeLedger(ErrNotReady)
-				r.startup.heads.Clear()
 				r.startup.pivot = pivot
 				if !r.canLogReplay(pivot) && !r.needsRefill(pivot) {
 					r.resetLog()
@@ -182,7 +177,7 @@ func (r *Replica) startRestore() {
 					r.startup.restoredLogEnd = r.log.NextHeight()
 					err = r.openLedger()
 				}
-				if errors.Is(err, merkle.ErrInvalidPage) {
+				if errors.Is(err, engine.ErrCorruptSavepoint) {
 					r.config.Logger.Warn("the restored savepoint is corrupt; restoring again", "error", err)
 				} else if err != nil {
 					r.stopPartition(err)

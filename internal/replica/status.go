@@ -6,12 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/corvane-pay/cairn/internal/ledger"
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/recovery"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
-	"github.com/corvane-pay/cairn/internal/replica/delivery"
-	"github.com/corvane-pay/cairn/internal/replica/statesync"
 )
 
 // maxFailedPasses is the number of passes over all peers after which a missing batch is reported.
@@ -52,14 +50,14 @@ type Status struct {
 	PendingOperations int
 	// Equivocations counts the conflicting proposals and votes received.
 	Equivocations     uint64
-	UnavailableChains []ledger.UnavailableChain
+	UnavailableChains []engine.UnavailableChain
 	// StalledEvents holds, for each congested relay, the events for stalled subscribers that count toward no limit of its outbox.
 	StalledEvents map[protocol.ChainID]uint64
 
 	Consensus consensus.Status
-	Ledger    ledger.Status
-	Delivery  delivery.Status
-	Restore   statesync.Progress
+	Ledger    engine.Status
+	Delivery  engine.StreamStatus
+	Restore   engine.RestoreProgress
 	Traffic   Traffic
 
 	// RecoveryCause is the result of the recovery rule: for this partition in consensus.FenceQuerying, and then for all.
@@ -91,7 +89,7 @@ func (r *Replica) publishStatus() {
 	status := &Status{
 		Partition: r.config.Partition, Phase: r.getPhase(), Serving: r.isServing(), Applied: r.follower.applied,
 		PendingOperations: r.mempool.CountOperations(), Equivocations: r.equivocationCount, Traffic: r.traffic,
-		Consensus: r.machine.Status(), Restore: r.stateSync.Progress(), Err: cmp.Or(r.failure, r.checkFork(), r.machine.Err(), r.checkNextBatchAvailable()),
+		Consensus: r.machine.Status(), Restore: r.engine.Progress(), Err: cmp.Or(r.failure, r.checkFork(), r.machine.Err(), r.checkNextBatchAvailable()),
 		ForkHeight: r.getForkHeight(),
 	}
 	status.FirstLogHeight, status.LastLogHeight = r.config.Log.Bounds()
@@ -108,10 +106,11 @@ func (r *Replica) publishStatus() {
 		status.Ledger, status.AppliedHeight, status.UnavailableChains = r.ledger.Status(), r.ledger.NextHeight()-1, r.unavailableChains
 		status.clampOldestUncovered(r.status.Load(), r.config.Loop.Now())
 	} else if r.stage == stageClosed {
-		status.UnavailableChains = slices.DeleteFunc(slices.Clone(r.unavailableChains), func(chain ledger.UnavailableChain) bool { return chain.State != ledger.StateStopped })
+		status.UnavailableChains = slices.DeleteFunc(slices.Clone(r.unavailableChains), func(chain engine.UnavailableChain) bool { return chain.State != engine.StateStopped })
 	}
 	if r.isParticipating() {
-		status.Delivery, status.StalledEvents = r.delivery.Status(), r.delivery.SampleStalledEvents()
+		status.Delivery = r.delivery.Status()
+		status.StalledEvents = status.Delivery.StalledEvents
 	}
 	if status.Err == nil && r.fetcher.FailedPasses() >= maxFailedPasses {
 		status.Err = fmt.Errorf("partition %d is halted: batch %d is certified, but no reachable peer has it", r.config.Partition, r.log.NextHeight())

@@ -3,7 +3,7 @@ package replica
 import (
 	"time"
 
-	"github.com/corvane-pay/cairn/internal/ledger"
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
@@ -15,14 +15,14 @@ const stoppedChainRetention = 2 * time.Minute
 func (r *Replica) trackStoppedChains() {
 	durations := map[protocol.ChainID]time.Duration{}
 	for _, chain := range r.unavailableChains {
-		if chain.State == ledger.StateStopped && r.isParticipating() && r.machine.IsChainRunningOnQuorum(chain.Chain) {
+		if chain.State == engine.StateStopped && r.isParticipating() && r.machine.IsChainRunningOnQuorum(chain.Chain) {
 			durations[chain.Chain] = r.startup.quorumDurations[chain.Chain] + r.options.MaintenanceInterval
 		}
 	}
 	r.startup.quorumDurations = durations
 }
 
-// mayDropLog implements ledger.Config.MayDropLog. Without an archive, the log
+// mayDropLog implements engine.ExecutorConfig.MayDropLog. Without an archive, the log
 // is the only copy of the chain once the members that run it lose their disks.
 func (r *Replica) mayDropLog(id protocol.ChainID) bool {
 	return !r.config.PruneWithoutArchive && r.startup.quorumDurations[id] > stoppedChainRetention

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
@@ -23,31 +24,28 @@ type Traffic struct {
 	LatencySumMs  uint64
 }
 
-func (t *Traffic) recordBatch(body *protocol.Body, now time.Time) {
-	t.Checkpoints += uint64(len(body.Checkpoints))
+func (t *Traffic) recordBatch(body engine.Body, now time.Time) {
+	t.Checkpoints += uint64(body.CountItems().Checkpoints)
+	for _, result := range body.IterateOperations {
+		if result == protocol.ResultApplied {
+			t.AppliedOperations++
+		} else {
+			t.DeclinedOperations++
+		}
+	}
 	nowMs := now.UnixMilli()
-	for blockIndex := range body.Blocks {
-		block := &body.Blocks[blockIndex]
-		for index := range block.Operations {
-			if block.Operations[index].Result == protocol.ResultApplied {
-				t.AppliedOperations++
-			} else {
-				t.DeclinedOperations++
-			}
-		}
-		for index := range block.Consumed {
-			t.recordMessage(&block.Consumed[index], nowMs)
-		}
+	for message := range body.IterateConsumed {
+		t.recordMessage(&message, nowMs)
 	}
 }
 
-func (t *Traffic) recordMessage(message *protocol.Message, nowMs int64) {
+func (t *Traffic) recordMessage(message *engine.ConsumedMessage, nowMs int64) {
 	switch {
 	case message.Kind == protocol.MessageRefund:
 		t.Refunds++
 	case message.Kind == protocol.MessageCredit && !message.HasFinalRecipient:
 		// The payer's clock can be ahead of this node's.
-		latencyMs := uint64(max(0, nowMs-int64(message.OperationID.Timestamp())))
+		latencyMs := uint64(max(0, nowMs-int64(message.Leg.OperationID.Timestamp())))
 		bucket, _ := slices.BinarySearch(LatencyBoundsMs[:], latencyMs)
 		t.Credits++
 		t.LatencyCounts[bucket]++

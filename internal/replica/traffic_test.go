@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	v3 "github.com/corvane-pay/cairn/internal/engine/v3"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
@@ -18,13 +19,14 @@ func TestTrafficCountsEachPaymentOnceAtItsFinalRecipient(t *testing.T) {
 		return message
 	}
 	var traffic Traffic
-	traffic.recordBatch(&protocol.Body{Checkpoints: make([]protocol.Block, 2), Blocks: []protocol.Block{{
+	body := &protocol.Body{Checkpoints: make([]protocol.Block, 2), Blocks: []protocol.Block{{
 		Operations: []protocol.ExecutedOperation{{Result: protocol.ResultApplied}, {Result: protocol.ResultInsufficientFunds}},
 		Consumed: []protocol.Message{
 			newCredit(-time.Second), newCredit(25 * time.Millisecond), newCredit(2 * time.Minute),
 			{Kind: protocol.MessageCredit, HasFinalRecipient: true}, {Kind: protocol.MessageRefund}, {Kind: protocol.MessageEvent},
 		},
-	}}}, now)
+	}}}
+	traffic.recordBatch(v3.WrapBatch(&protocol.CertifiedBatch{Body: body}).Body, now)
 
 	expected := Traffic{AppliedOperations: 1, DeclinedOperations: 1, Credits: 3, Refunds: 1, Checkpoints: 2, LatencySumMs: 120_025}
 	expected.LatencyCounts[0], expected.LatencyCounts[1], expected.LatencyCounts[len(LatencyBoundsMs)] = 1, 1, 1

@@ -7,7 +7,6 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
-	"github.com/corvane-pay/cairn/internal/replica/delivery"
 	"github.com/corvane-pay/cairn/internal/replica/timing"
 )
 
@@ -92,7 +91,7 @@ func (r *Replica) executeProposal(proposal consensus.Validation, result *candida
 	if err != nil {
 		return nil, err
 	}
-	if change := batch.Body.EpochChange; change != nil {
+	if change := batch.Body.FindEpochChange(); change != nil {
 		if epoch := change.Certificate.Header.Epoch; epoch != header.Epoch {
 			return nil, fmt.Errorf("epoch change ends epoch %d, expected %d", epoch, header.Epoch)
 		}
@@ -103,21 +102,21 @@ func (r *Replica) executeProposal(proposal consensus.Validation, result *candida
 	if proposal.Prepared {
 		result.signatures.cancel()
 		result.signatures = nil
-		result.execution, err = r.ledger.Execute(header, batch.Body, batch.Summary)
+		result.execution, err = r.ledger.Execute(header, batch.Body)
 		return nil, err
 	}
-	if missingSources, err = delivery.VerifyEvidence(r.config.Verifier, header, batch.Body, proposal.Evidence); err != nil {
+	if missingSources, err = r.ledger.VerifyEvidence(header, batch.Body, proposal.Evidence); err != nil {
 		return nil, err
 	}
-	if result.execution, err = r.ledger.Execute(header, batch.Body, batch.Summary); err != nil {
+	if result.execution, err = r.ledger.Execute(header, batch.Body); err != nil {
 		return nil, err
 	}
-	for _, request := range result.execution.Authorizations {
+	for _, request := range result.execution.Authorizations() {
 		if changesOtherEpoch(request.Operation, header.Epoch) {
 			return nil, fmt.Errorf("committee change starts epoch %d, expected %d", request.Operation.Change.Record.Epoch, header.Epoch+1)
 		}
 	}
-	r.signatures.startLateJob(result.signatures, result.execution.Authorizations, proposal.MustCheckSignature, r.mempool.IsSignatureVerified)
+	r.signatures.startLateJob(result.signatures, result.execution.Authorizations(), proposal.MustCheckSignature, r.mempool.IsSignatureVerified)
 	return missingSources, nil
 }
 
@@ -130,14 +129,14 @@ func changesOtherEpoch(operation *protocol.Operation, epoch protocol.Epoch) bool
 // fetchSources asks the leader for the source certificates that the evidence omits and this node lacks.
 func (r *Replica) fetchSources(executed *candidate, headerHashes []protocol.Hash) {
 	executed.awaitsSources = true
-	r.delivery.FetchCertificates(r.machine.Leader(), headerHashes, func(areCertified bool) {
+	r.delivery.FetchCertificates(r.machine.Leader(), headerHashes, func(err error) {
 		r.postTask(func() {
 			switch {
 			case !slices.Contains(r.candidates.pending, executed):
-			case areCertified || r.machine.IsPrepared(executed.headerHash): // A lock shows that a quorum has checked the sources.
+			case err == nil || r.machine.IsPrepared(executed.headerHash): // A lock shows that a quorum has checked the sources.
 				executed.awaitsSources = false
 			default:
-				r.rejectCandidate(executed, fmt.Errorf("the votes of a source batch did not arrive within %s; the leader may be unreachable", r.options.Delivery.RetryInterval))
+				r.rejectCandidate(executed, err)
 			}
 		})
 	})

@@ -1,10 +1,11 @@
 package replica
 
 import (
-	"errors"
 	"slices"
 	"sync/atomic"
 
+	"github.com/corvane-pay/cairn/internal/engine"
+	v3 "github.com/corvane-pay/cairn/internal/engine/v3"
 	"github.com/corvane-pay/cairn/internal/ledger"
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -23,7 +24,7 @@ type LedgerReader interface {
 
 // View is the certified, durable state of a partition. It is valid only during
 // the callback that receives it; the chain versions that it returns stay valid
-// until they give ledger.ErrVersionExpired.
+// until they give engine.ErrVersionExpired.
 type View struct {
 	LedgerReader
 	replica *Replica
@@ -44,7 +45,7 @@ func (r *Replica) Read(read func(view *View, err error)) {
 			read(nil, err)
 			return
 		}
-		read(&View{r.ledger, r}, nil)
+		read(&View{r.ledger.(*v3.Executor).Ledger, r}, nil)
 	})
 }
 
@@ -52,30 +53,27 @@ func (r *Replica) Read(read func(view *View, err error)) {
 // within Read. If it reports false, only Read can give the answer or the refusal.
 func (r *Replica) PeekChain(id protocol.ChainID) (view ledger.ChainView, ok bool) {
 	if ledger := r.servingLedger.Load(); ledger != nil {
-		return ledger.PeekChain(id)
+		return (*ledger).(*v3.Executor).Ledger.PeekChain(id)
 	}
 	return view, false
 }
 
-// ScrubChains is ledger.Ledger.ScrubChains. It does nothing unless the replica serves reads.
+// ScrubChains is engine.Saver.ScrubChains. It does nothing unless the replica serves reads.
 func (r *Replica) ScrubChains(waitForRead func(byteCount int) error) error {
 	scrubbed := r.servingLedger.Load()
 	if scrubbed == nil {
 		return nil
 	}
-	err := scrubbed.ScrubChains(waitForRead)
-	if errors.Is(err, ledger.ErrDamagedManifest) {
-		r.postTask(r.stateSync.RepairManifest)
-	}
-	return err
+	return (*scrubbed).ScrubChains(waitForRead)
 }
 
 // publishLedger makes PeekChain agree with checkServing (P3, P5).
 func (r *Replica) publishLedger() {
-	if r.failure == nil && r.findVotingFailure() == nil && r.isServing() {
-		r.servingLedger.Store(r.ledger)
-	} else {
+	switch published := r.servingLedger.Load(); {
+	case r.failure != nil || r.findVotingFailure() != nil || !r.isServing():
 		r.servingLedger.Store(nil)
+	case published == nil || *published != r.ledger:
+		r.servingLedger.Store(new(r.ledger))
 	}
 }
 
@@ -92,7 +90,11 @@ func (r *Replica) Subscribe(notify func(*protocol.CertifiedBatch)) (cancel func(
 	return func() { added.isCanceled.Store(true) }
 }
 
-func (r *Replica) notifySubscribers(batch *protocol.CertifiedBatch) {
+func (r *Replica) notifySubscribers(applied *engine.Batch) {
+	batch, err := engine.UnwrapBatch(applied)
+	if err != nil {
+		return
+	}
 	r.subscribers = slices.DeleteFunc(r.subscribers, func(each *subscriber) bool { return each.isCanceled.Load() })
 	for _, each := range r.subscribers {
 		each.notify(batch)

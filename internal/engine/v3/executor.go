@@ -14,8 +14,8 @@ import (
 const (
 	// maxQueuedSaves is the backlog of checkpoint saves at which the ledger waits for the store.
 	maxQueuedSaves = 1 << 16
-	// It also waits at a backlog of half of its cache size, but at least minSaveBacklogBytes.
-	minSaveBacklogBytes = 4 << 20
+	// MinSaveBacklogBytes is the least backlog of batches at which it waits. Half of its cache size applies if that is more.
+	MinSaveBacklogBytes = 4 << 20
 )
 
 // Executor implements engine.Executor. The methods that it does not declare are those of the Ledger.
@@ -139,7 +139,7 @@ func (x *Executor) ReadCheckpointHeight(id protocol.ChainID) (protocol.BatchHeig
 
 // IsSaveBacklogFull implements engine.Saver.
 func (x *Executor) IsSaveBacklogFull() bool {
-	status, maxBytes := x.Status(), max(x.engine.config.Options.Ledger.CacheBytes/2, minSaveBacklogBytes)
+	status, maxBytes := x.Status(), max(x.engine.config.Options.Ledger.CacheBytes/2, MinSaveBacklogBytes)
 	return status.QueuedSaves > maxQueuedSaves || status.SaveBacklogBytes > uint64(maxBytes)
 }
 

@@ -28,16 +28,20 @@ func (e *Engine) Restore(callbacks engine.RestoreCallbacks) {
 	})
 }
 
-// SetUnavailableChains implements engine.SnapshotSource. It still serves the chains that are refused for
-// damage on this disk. Their other pages are intact, and may be those that every other holder has lost.
+// SetUnavailableChains implements engine.SnapshotSource.
 func (e *Engine) SetUnavailableChains(chains []engine.UnavailableChain) {
-	var ids []protocol.ChainID
+	e.Service.SetUnavailableChains(listUnservedChains(chains))
+}
+
+// listUnservedChains omits the chains that are refused for damage on this disk. Their
+// other pages are intact, and may be those that every other holder has lost.
+func listUnservedChains(chains []engine.UnavailableChain) (ids []protocol.ChainID) {
 	for _, unavailable := range chains {
 		if unavailable.State != engine.StateRefused || !errors.Is(unavailable.Cause, storage.ErrCorrupt) {
 			ids = append(ids, unavailable.Chain)
 		}
 	}
-	e.Service.SetUnavailableChains(ids)
+	return ids
 }
 
 // RecordBatch implements engine.SnapshotSource. The work for joiners yields to slow batches,

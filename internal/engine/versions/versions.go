@@ -16,7 +16,9 @@ import (
 )
 
 // Options holds the limits of every implementation.
-type Options struct{ v3.Options }
+type Options struct {
+	v3.Options `mapstructure:",squash"`
+}
 
 // DefaultOptions returns the production settings.
 func DefaultOptions() Options { return Options{v3.DefaultOptions()} }

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 )
@@ -39,7 +39,7 @@ func (p *Pool) admitOperation(operation *protocol.Operation, from *source, waite
 	if p.network.PartitionOf(operation.Chain) != p.header.Partition {
 		return Result{Err: fmt.Errorf("%w: chain %d is not in partition %d", ErrInvalidOperation, operation.Chain, p.header.Partition)}, true
 	}
-	request := chain.Request{Operation: operation, Digest: operation.ComputeDigest(p.network.ID)}
+	request := engine.Request{Operation: operation, Digest: operation.ComputeDigest(p.network.ID)}
 	if original := p.findCopy(&request); original != nil {
 		original.addWaiters(waiters)
 		// The first source must not be able to keep the operation behind its own backlog.
@@ -105,7 +105,7 @@ func (p *Pool) fillsRestrictedShare(used usage) bool {
 }
 
 // checkAdmission sets offered.messageCount. pending describes the other entries of sender.
-func (p *Pool) checkAdmission(offered *entry, sender *chain.Chain, pending chainUsage) error {
+func (p *Pool) checkAdmission(offered *entry, sender engine.Sender, pending chainUsage) error {
 	operation := offered.Operation
 	// Certified time does not advance without a quorum, and the node's clock may be slow.
 	now := max(p.header.Timestamp, protocol.NewTimestamp(offered.arrivalTime))
@@ -116,61 +116,19 @@ func (p *Pool) checkAdmission(offered *entry, sender *chain.Chain, pending chain
 		return fmt.Errorf("%w: too few validators run chain %d for a quorum", ErrOverloaded, operation.Chain)
 	}
 	var buffer [4]protocol.ChainID
-	recipients := appendRecipients(buffer[:0], operation, sender)
+	recipients := engine.AppendRecipients(buffer[:0], operation, sender)
 	offered.messageCount = len(recipients)
-	backlog := sender.OutboxCount() + uint64(pending.messageCount)
+	backlog := sender.CountUndelivered() + uint64(pending.messageCount)
 	if offered.source == p.clients {
 		if err := p.checkQueueDelay(offered, recipients, int(backlog)+len(recipients)); err != nil {
 			return err
 		}
 	}
-	return p.checkBackpressure(operation, sender, recipients, backlog)
+	return p.ledger.CheckBackpressure(sender, operation, uint64(pending.messageCount))
 }
 
 // isBackpressured reports whether the certified state makes a leader refuse operation, if it is forwarded now.
 func (p *Pool) isBackpressured(operation *protocol.Operation) bool {
-	sender, err := p.ledger.ReadChainOrPlaceholder(operation.Chain)
-	if err != nil || sender.OutboxCount() < p.config.MaxChannelBacklog {
-		return false
-	}
-	return errors.Is(p.checkBackpressure(operation, sender, appendRecipients(nil, operation, sender), sender.OutboxCount()), ErrBackpressure)
-}
-
-// checkBackpressure applies the fixed limits to a sender that has backlog messages without an ack.
-func (p *Pool) checkBackpressure(operation *protocol.Operation, sender *chain.Chain, recipients []protocol.ChainID, backlog uint64) error {
-	limit := chain.ComputeOutboxLimit(p.config.MaxChannelBacklog)
-	if backlog >= limit && operation.Kind == protocol.OperationTransfer && p.config.CountExemptEvents != nil {
-		backlog -= min(p.config.CountExemptEvents(sender.ID()), backlog)
-	}
-	if len(recipients) > 0 && backlog >= limit {
-		return fmt.Errorf("%w: %d from chain %d to all recipients, expected fewer than %d", ErrBackpressure, backlog, sender.ID(), limit)
-	}
-	if sender.OutboxCount() < p.config.MaxChannelBacklog {
-		return nil
-	}
-	for _, recipient := range recipients {
-		channelBacklog, err := sender.CountBacklog(recipient)
-		if err != nil {
-			return err
-		}
-		if channelBacklog >= p.config.MaxChannelBacklog {
-			return fmt.Errorf("%w: %d from chain %d to chain %d", ErrBackpressure, channelBacklog, sender.ID(), recipient)
-		}
-	}
-	return nil
-}
-
-// appendRecipients appends the recipient of each message that operation makes sender send.
-func appendRecipients(recipients []protocol.ChainID, operation *protocol.Operation, sender *chain.Chain) []protocol.ChainID {
-	switch operation.Kind {
-	case protocol.OperationPublish:
-		recipients = append(recipients, sender.State().Subscribers...)
-	case protocol.OperationSubscribe, protocol.OperationUnsubscribe:
-		recipients = append(recipients, operation.Target)
-	case protocol.OperationTransfer:
-		for index := range operation.Legs {
-			recipients = append(recipients, operation.Legs[index].FirstHop())
-		}
-	}
-	return recipients
+	sender, err := p.ledger.ReadSender(operation.Chain)
+	return err == nil && errors.Is(p.ledger.CheckBackpressure(sender, operation, 0), ErrBackpressure)
 }

@@ -8,6 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/engine"
+	v3 "github.com/corvane-pay/cairn/internal/engine/v3"
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
@@ -20,8 +22,10 @@ type emptyLedger struct{}
 
 func (emptyLedger) IsRunning(protocol.ChainID) bool { return true }
 
-func (emptyLedger) ReadChainOrPlaceholder(id protocol.ChainID) (*chain.Chain, error) {
-	return chain.NewPlaceholder(id, nil), nil
+func (emptyLedger) CheckBackpressure(engine.Sender, *protocol.Operation, uint64) error { return nil }
+
+func (emptyLedger) ReadSender(id protocol.ChainID) (engine.Sender, error) {
+	return v3.WrapSender(chain.NewPlaceholder(id, nil)), nil
 }
 
 func TestPoolAdmitsOnlyOperationsOfItsPartition(t *testing.T) {
@@ -33,7 +37,7 @@ func TestPoolAdmitsOnlyOperationsOfItsPartition(t *testing.T) {
 	var admittingPartitions []protocol.PartitionID
 	for partition := range protocol.PartitionID(2) {
 		pool := New(Config{
-			Verifier: committee.NewVerifier(t), MaxOperations: 100, MaxBytes: 1 << 20, MaxChannelBacklog: 1, Now: protocoltest.GenesisTime.Time,
+			Verifier: committee.NewVerifier(t), MaxOperations: 100, MaxBytes: 1 << 20, Now: protocoltest.GenesisTime.Time,
 		})
 		pool.Open(emptyLedger{}, &protocol.Header{Partition: partition, Timestamp: protocoltest.GenesisTime})
 		pool.AddForwarded(protocoltest.DeriveKey(2), []protocol.Operation{opening})
@@ -65,7 +69,7 @@ type testPool struct {
 func newTestPool(t *testing.T, maxOperations, maxBytes int) *testPool {
 	committee := protocoltest.NewCommittee(4, 1)
 	pool := New(Config{
-		Verifier: committee.NewVerifier(t), MaxOperations: maxOperations, MaxBytes: maxBytes, MaxChannelBacklog: 10_000,
+		Verifier: committee.NewVerifier(t), MaxOperations: maxOperations, MaxBytes: maxBytes,
 		Now: protocoltest.GenesisTime.Time, SweepInterval: time.Second, IsChainBlocked: func(protocol.ChainID) bool { return false },
 	})
 	pool.Open(accountLedger{}, &protocol.Header{Timestamp: protocoltest.GenesisTime})
@@ -82,12 +86,12 @@ func (p *testPool) newID() protocol.OperationID {
 // accountLedger has an account for every ID.
 type accountLedger struct{ emptyLedger }
 
-func (accountLedger) ReadChainOrPlaceholder(id protocol.ChainID) (*chain.Chain, error) {
+func (accountLedger) ReadSender(id protocol.ChainID) (engine.Sender, error) {
 	if id == protocol.AdminChain {
-		return chain.NewPlaceholder(id, nil), nil
+		return v3.WrapSender(chain.NewPlaceholder(id, nil)), nil
 	}
 	account, _ := chain.NewGenesis(chain.Account{ID: id, Owner: protocoltest.DeriveKey(1), Kind: protocol.ChainAccount}, merkle.Ref{}, nil)
-	return account, nil
+	return v3.WrapSender(account), nil
 }
 
 func (p *testPool) newTransfer(sender protocol.ChainID, legCount int) *protocol.Operation {

@@ -3,7 +3,7 @@ package mempool
 import (
 	"time"
 
-	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/engine"
 )
 
 // MaxSuspectRequests bounds the time for which restricted peers can delay one Check.
@@ -12,7 +12,7 @@ const MaxSuspectRequests = 64
 // Check is a group of operations whose authorization, and then whose keys, the caller verifies.
 type Check struct {
 	// Requests may be read from any goroutine.
-	Requests []chain.Request
+	Requests []engine.Request
 	// FirstSuspect is the index from which the requests come from restricted peers. One invalid
 	// signature makes its whole group expensive, so the caller verifies those separately.
 	FirstSuspect int
@@ -65,7 +65,7 @@ func (p *Pool) StartCheck(batchLimit int) *Check {
 	if entries == nil {
 		return nil
 	}
-	p.check = &Check{Requests: make([]chain.Request, len(entries)), FirstSuspect: firstSuspect, entries: entries}
+	p.check = &Check{Requests: make([]engine.Request, len(entries)), FirstSuspect: firstSuspect, entries: entries}
 	for index, taken := range entries {
 		p.check.Requests[index] = taken.Request
 	}

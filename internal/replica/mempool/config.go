@@ -3,6 +3,7 @@ package mempool
 import (
 	"time"
 
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
@@ -45,8 +46,6 @@ type Config struct {
 	Self     protocol.PublicKey
 	// MaxOperations and MaxBytes bound the pool.
 	MaxOperations, MaxBytes int
-	// MaxChannelBacklog is the number of undelivered messages at which a channel admits no more operations.
-	MaxChannelBacklog uint64
 	// SweepInterval is the period at which the caller runs Sweep.
 	SweepInterval time.Duration
 
@@ -55,19 +54,14 @@ type Config struct {
 	IsChainBlocked func(protocol.ChainID) bool
 	// IsChainConfirmedBlocked implies IsChainBlocked, and does not depend on the word of faulty leaders.
 	IsChainConfirmedBlocked func(protocol.ChainID) bool
-	// CountExemptEvents, if set, returns the number of a relay's outbox entries that do not count toward the limit for its transfers.
-	CountExemptEvents func(protocol.ChainID) uint64
 	// CheckResources, if set, returns an error while the node is short of disk or memory.
 	CheckResources func() error
 	// Forward sends operations to AddForwarded of another member's Pool.
 	Forward func(to protocol.PublicKey, operations []*protocol.Operation)
 }
 
-// Ledger is the certified state of the partition, at the latest header passed to the Pool.
-type Ledger interface {
-	// ReadChainOrPlaceholder fails only for a chain that is not running.
-	ReadChainOrPlaceholder(id protocol.ChainID) (*chain.Chain, error)
-	IsRunning(id protocol.ChainID) bool
+func convertOutcome(outcome engine.Outcome) chain.Outcome {
+	return chain.Outcome{Result: outcome.Result, BlockHeight: outcome.BlockHeight, BatchHeight: outcome.BatchHeight}
 }
 
 // Result is the answer to a submitted operation.

@@ -3,9 +3,11 @@ package mempool
 import (
 	"errors"
 	"fmt"
+
+	"github.com/corvane-pay/cairn/internal/engine"
 )
 
-// Errors in a Result, beside the chain errors of package ledger.
+// Errors in a Result, beside the chain errors of package engine.
 var (
 	// ErrExpired is final: the operation did not execute and never will.
 	ErrExpired = errors.New("operation expired")
@@ -23,7 +25,7 @@ var (
 	// ErrOverloaded reports a temporary refusal to admit operations.
 	ErrOverloaded = errors.New("node is overloaded")
 	// ErrBackpressure reports a channel with too many undelivered messages.
-	ErrBackpressure = errors.New("channel has too many undelivered messages")
+	ErrBackpressure = engine.ErrBackpressure
 )
 
 func newInterruption(cause error) error { return fmt.Errorf("%w: %s", ErrInterrupted, cause.Error()) }

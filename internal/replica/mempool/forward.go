@@ -5,13 +5,13 @@ import (
 	"sort"
 	"time"
 
-	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
 // SetProposer names the member that receives the verified operations. It forwards
 // all of them except proposed, which the current proposal has already.
-func (p *Pool) SetProposer(proposer protocol.PublicKey, proposed []chain.Request) {
+func (p *Pool) SetProposer(proposer protocol.PublicKey, proposed []engine.Request) {
 	p.proposer = proposer
 	if len(p.verified) == 0 {
 		return

@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
@@ -37,22 +38,13 @@ type overloadController struct {
 	destinations []destinationQueue
 }
 
-// DeliveryProgress describes how well one destination keeps up with this partition's messages.
-type DeliveryProgress struct {
-	// AckedCount messages were acknowledged in the latest batch. Delay is the wait of the slowest recent one.
-	AckedCount int
-	Delay      time.Duration
-	// QueuedCount messages wait for the destination. ExcessCount of them exceed the share of their senders.
-	QueuedCount, ExcessCount int
-}
-
 type destinationQueue struct {
 	delayLimiter
-	progress DeliveryProgress
+	progress engine.StreamProgress
 }
 
 // RecordDeliveryProgress must follow each ResolveBatch, for every destination.
-func (p *Pool) RecordDeliveryProgress(destination protocol.PartitionID, progress DeliveryProgress) {
+func (p *Pool) RecordDeliveryProgress(destination protocol.PartitionID, progress engine.StreamProgress) {
 	queue := &p.overload.destinations[destination]
 	queue.progress = progress
 	if progress.AckedCount > 0 {

@@ -8,7 +8,7 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
@@ -17,7 +17,7 @@ type Pool struct {
 	config  Config
 	network *protocol.Network
 	// ledger and header are nil while the pool is closed.
-	ledger Ledger
+	ledger engine.Admission
 	header *protocol.Header
 
 	usage
@@ -49,7 +49,7 @@ type usage struct{ count, bytes, excessCount, excessBytes int }
 type chainUsage struct{ count, bytes, messageCount int }
 
 type entry struct {
-	chain.Request
+	engine.Request
 	// source sent the first copy, and is charged for the entry.
 	source       *source
 	waiters      []resultWaiter
@@ -89,7 +89,9 @@ func New(config Config) *Pool {
 }
 
 // Open lets p admit operations against ledger, which is at header.
-func (p *Pool) Open(ledger Ledger, header *protocol.Header) { p.ledger, p.header = ledger, header }
+func (p *Pool) Open(ledger engine.Admission, header *protocol.Header) {
+	p.ledger, p.header = ledger, header
+}
 
 // Close ends every operation with ErrInterrupted. The pool can be opened again.
 func (p *Pool) Close(cause error) {
@@ -131,8 +133,8 @@ func (p *Pool) IsSignatureVerified(check protocol.SignatureCheck) bool {
 // SelectRequests returns the oldest verified operations, at most maxCount, without those of the chains
 // that skip reports. Operations that send several messages end at maxMessages in all, except the first,
 // so that a payroll delays only other payrolls.
-func (p *Pool) SelectRequests(maxCount, maxMessages int, skip func(protocol.ChainID) bool) []chain.Request {
-	requests := make([]chain.Request, 0, min(maxCount, len(p.verified)))
+func (p *Pool) SelectRequests(maxCount, maxMessages int, skip func(protocol.ChainID) bool) []engine.Request {
+	requests := make([]engine.Request, 0, min(maxCount, len(p.verified)))
 	messageCount, deferredChains := 0, map[protocol.ChainID]bool{}
 	for _, waiting := range p.listVerified() {
 		switch id := waiting.Operation.Chain; {
@@ -152,7 +154,7 @@ func (p *Pool) SelectRequests(maxCount, maxMessages int, skip func(protocol.Chai
 
 // ResolveBatch must be called for each batch once the ledger has committed it. It answers the operations
 // in outcomes, and reports whether the oldest verified operation was among them.
-func (p *Pool) ResolveBatch(header *protocol.Header, outcomes iter.Seq2[*chain.Request, chain.Outcome]) (hasServedOldest bool) {
+func (p *Pool) ResolveBatch(header *protocol.Header, outcomes iter.Seq2[*engine.Request, engine.Outcome]) (hasServedOldest bool) {
 	now := p.config.Now()
 	p.header = header
 	if p.count == 0 {
@@ -166,7 +168,7 @@ func (p *Pool) ResolveBatch(header *protocol.Header, outcomes iter.Seq2[*chain.R
 		case executed == nil:
 			continue
 		case p.ledger.IsRunning(request.Operation.Chain):
-			p.finishEntry(executed, Result{Outcome: outcome})
+			p.finishEntry(executed, Result{Outcome: convertOutcome(outcome)})
 		case !p.finishIfDecided(executed):
 			continue
 		}
@@ -183,7 +185,7 @@ func (p *Pool) ResolveBatch(header *protocol.Header, outcomes iter.Seq2[*chain.R
 
 // findCopy returns the entry, verified or not, with the digest and the signature of request, or nil.
 // Neither covers the approvals of a committee change, so only a verified one counts as its copy.
-func (p *Pool) findCopy(request *chain.Request) *entry {
+func (p *Pool) findCopy(request *engine.Request) *entry {
 	for _, found := range [...]*entry{p.verified[request.Digest], p.unverified[request.Digest]} {
 		if found != nil && found.Operation.Signature == request.Operation.Signature &&
 			(request.Operation.Change == nil || found == p.verified[request.Digest]) {

@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/engine"
+	v3 "github.com/corvane-pay/cairn/internal/engine/v3"
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
@@ -17,11 +19,11 @@ const quotaLedgerBalance = 1000
 // quotaLedger has accounts whose quota admits no large declined transfer.
 type quotaLedger struct{ emptyLedger }
 
-func (quotaLedger) ReadChainOrPlaceholder(id protocol.ChainID) (*chain.Chain, error) {
+func (quotaLedger) ReadSender(id protocol.ChainID) (engine.Sender, error) {
 	account, _ := chain.NewGenesis(chain.Account{
 		ID: id, Owner: protocoltest.DeriveKey(1), Kind: protocol.ChainAccount, Balance: quotaLedgerBalance, Quota: protocol.Quota{UnpaidBytesPerHour: 1},
 	}, merkle.Ref{}, nil)
-	return account, nil
+	return v3.WrapSender(account), nil
 }
 
 // submitWithInvalidSignature returns the refusal of a transfer of amount.
@@ -42,6 +44,6 @@ func submitWithInvalidSignature(t *testing.T, amount int) error {
 // See journal/bug-quota-refusal-revealed-a-balance.md.
 func TestKnownBugQuotaRefusalRevealsABalanceWithoutASignature(t *testing.T) {
 	require.ErrorIs(t, submitWithInvalidSignature(t, quotaLedgerBalance), ErrInvalidSignature)
-	require.ErrorIs(t, submitWithInvalidSignature(t, quotaLedgerBalance+1), chain.ErrQuotaExceeded,
+	require.ErrorIs(t, submitWithInvalidSignature(t, quotaLedgerBalance+1), engine.ErrQuotaExceeded,
 		"the bug is fixed: require ErrInvalidSignature, and that a forwarding node still confirms QUOTA_EXCEEDED")
 }

@@ -4,16 +4,14 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/corvane-pay/cairn/internal/ledger"
-	"github.com/corvane-pay/cairn/internal/ledger/chain"
-	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/engine"
 )
 
 // findResult decides request from the certified state if it can. Otherwise it
 // returns the sender and sets request.Key, which must be zero or still current.
-func (p *Pool) findResult(request *chain.Request) (sender *chain.Chain, result Result, isDecided bool) {
+func (p *Pool) findResult(request *engine.Request) (sender engine.Sender, result Result, isDecided bool) {
 	operation, header := request.Operation, p.header
-	sender, err := p.ledger.ReadChainOrPlaceholder(operation.Chain)
+	sender, err := p.ledger.ReadSender(operation.Chain)
 	if err != nil {
 		return nil, Result{Err: err}, true
 	}
@@ -22,9 +20,9 @@ func (p *Pool) findResult(request *chain.Request) (sender *chain.Chain, result R
 	key, hasKey := sender.FindSigningKey(operation, epoch)
 	switch {
 	case err != nil:
-		err = fmt.Errorf("%w: chain %d: %w", ledger.ErrChainRefused, operation.Chain, err)
-	case hasOutcome && outcome.Describe().MatchesDigest(request.Digest):
-		return nil, Result{Outcome: outcome, Repeated: true, MayConflict: outcome.HasWeakDigest}, true
+		err = fmt.Errorf("%w: chain %d: %w", engine.ErrChainRefused, operation.Chain, err)
+	case hasOutcome && outcome.MatchesDigest(request.Digest):
+		return nil, Result{Outcome: convertOutcome(outcome), Repeated: true, MayConflict: outcome.HasWeakDigest}, true
 	case hasOutcome:
 		err = fmt.Errorf("%w: %s in block %d of chain %d", ErrConflict, operation.ID, outcome.BlockHeight, operation.Chain)
 	case sender.IsOutcomeDropped(operation.ID):
@@ -36,31 +34,19 @@ func (p *Pool) findResult(request *chain.Request) (sender *chain.Chain, result R
 	case operation.Change != nil && operation.Change.Record.CheckDeadline(header.Timestamp) != nil:
 		err = fmt.Errorf("%w: %w", ErrInvalidOperation, operation.Change.Record.CheckDeadline(header.Timestamp))
 	case !hasKey:
-		err = fmt.Errorf("%w: chain %d is not open", ledger.ErrUnknownChain, operation.Chain)
+		err = fmt.Errorf("%w: chain %d is not open", engine.ErrUnknownChain, operation.Chain)
 	case !request.Key.IsZero() && request.Key != key:
 		err = fmt.Errorf("%w: chain %d now requires key %s", ErrInvalidSignature, operation.Chain, key)
 	case operation.Kind.GetFirstVersion() > epoch.ProtocolVersion:
 		err = fmt.Errorf("%w: a %s operation needs protocol version %d", ErrInvalidOperation, operation.Kind, operation.Kind.GetFirstVersion())
 	default:
-		if err = checkQuota(sender, operation, header); err != nil {
+		if err = sender.CheckQuota(operation, header); err != nil {
 			break
 		}
 		request.Key = key
 		return sender, Result{}, false
 	}
 	return nil, Result{Err: err}, true
-}
-
-// checkQuota is chain.Chain.CheckQuota, with an unreadable page reported as a fault of this node.
-func checkQuota(sender *chain.Chain, operation *protocol.Operation, header *protocol.Header) error {
-	switch err := sender.CheckQuota(operation, header); {
-	case err == nil || errors.Is(err, chain.ErrQuotaExceeded):
-		return err
-	case errors.Is(err, chain.ErrAwaitingRefunds):
-		return fmt.Errorf("%w: %w", ErrBackpressure, err)
-	default:
-		return fmt.Errorf("%w: chain %d: %w", ledger.ErrChainRefused, operation.Chain, err)
-	}
 }
 
 // finishIfDecided ends an admitted operation that the certified state decides,

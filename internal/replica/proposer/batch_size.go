@@ -3,6 +3,7 @@ package proposer
 import (
 	"time"
 
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
@@ -35,12 +36,8 @@ type batchSizer struct {
 	roundTrip time.Duration
 }
 
-func computeBatchCost(body *protocol.Body) int {
-	cost := len(body.IncomingAcks)
-	for index := range body.Blocks {
-		cost += len(body.Blocks[index].Consumed) + OperationCost*len(body.Blocks[index].Operations)
-	}
-	return cost
+func computeBatchCost(counts engine.BodyCounts) int {
+	return counts.Acks + counts.Messages + OperationCost*counts.Operations
 }
 
 // estimateFixedDuration returns the part of duration that does not depend on the batch's size. The commit phase

@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
@@ -123,7 +124,8 @@ func (p *Policy) FindProposalTime(now time.Time, hasUrgentWork, hasDeferrableWor
 
 // AppliedBatch describes the batch of the latest RecordProposal, or one that the node has only followed.
 type AppliedBatch struct {
-	*protocol.CertifiedBatch
+	Certificate   *protocol.Certificate
+	Counts        engine.BodyCounts
 	IsOwnProposal bool
 	// CommitDuration is the time from the batch's lock to its certificate, or 0 if the node has seen no lock.
 	CommitDuration time.Duration
@@ -138,7 +140,7 @@ type AppliedBatch struct {
 // RecordBatch adapts the cost limit, and returns the time from the batch's timestamp to now. isSlowLeader
 // reports that own batches have taken much longer than those of others, as on a machine that is short of CPU time.
 func (p *Policy) RecordBatch(now time.Time, batch AppliedBatch) (totalDuration time.Duration, isSlowLeader bool) {
-	cost, timeout := computeBatchCost(batch.Body), p.config.CensorshipTimeout
+	cost, timeout := computeBatchCost(batch.Counts), p.config.CensorshipTimeout
 	duration := min(now.Sub(p.proposalTime), timeout)
 	// The header's timestamp adds the time to build and send the proposal. Local times bound its skew.
 	totalDuration = min(max(duration, now.Sub(batch.Certificate.Header.Timestamp.Time())), now.Sub(p.applyTime), timeout)

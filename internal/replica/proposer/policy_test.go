@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
@@ -29,13 +30,10 @@ func TestLeaderIsSlowOnlyInComparisonWithItsPredecessors(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			policy, now := NewPolicy(Config{RoundTimeout: 500 * time.Millisecond, CensorshipTimeout: 3 * time.Second}), time.UnixMilli(1)
 			runBatch := func(isOwnProposal bool, cost int, transferTime, votingTime time.Duration) (isSlow bool) {
-				batch := &protocol.CertifiedBatch{
-					Certificate: &protocol.Certificate{Header: protocol.Header{Timestamp: protocol.NewTimestamp(now)}},
-					Body:        &protocol.Body{IncomingAcks: make([]protocol.Ack, cost)},
-				}
+				certificate := &protocol.Certificate{Header: protocol.Header{Timestamp: protocol.NewTimestamp(now)}}
 				policy.RecordProposal(now.Add(transferTime))
 				now = now.Add(transferTime + votingTime)
-				_, isSlow = policy.RecordBatch(now, AppliedBatch{CertifiedBatch: batch, IsOwnProposal: isOwnProposal})
+				_, isSlow = policy.RecordBatch(now, AppliedBatch{Certificate: certificate, Counts: engine.BodyCounts{Acks: cost}, IsOwnProposal: isOwnProposal})
 				return isSlow
 			}
 			for range maxBatchCount {
