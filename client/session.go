@@ -251,7 +251,8 @@ func (p *pipeline) takeAnswered(now time.Time, tag uint64, failure *Error) *requ
 		p.window = float64(max(p.submissionCount, minWindow))
 	case failure.Is(ErrNotReady) || failure.Is(ErrNotHosted) || failure.Is(ErrUnavailable):
 		p.session.cancel(failure)
-	case failure.Is(ErrStopped) && now.Sub(p.session.openedAt) >= minSlowNodeInterval: // Every node may have stopped the chain.
+	case (failure.Is(ErrStopped) || failure.Is(ErrChainRefused)) && now.Sub(p.session.openedAt) >= minSlowNodeInterval:
+		// Every node may have stopped the chain, and each change of nodes repeats the requests of the running ones.
 		p.session.cancel(failure)
 	}
 	return nil

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Sign a payment and submit it through Cairn's JSON API.
 
-Needs the "cryptography" package. The script trusts the node's answer.
+Needs the "cryptography" package. The script trusts the answer of the node, and of another
+one that the node names if it cannot answer itself.
 docs/reference/signing.md defines the bytes that it signs.
 """
 
@@ -60,12 +61,20 @@ def sign_transfer(operation, network_id, private_key):
 
 
 class Node:
-    """The JSON API of one node."""
+    """The JSON API of one node, and of the nodes that it names."""
 
     def __init__(self, url, token, ca_file):
-        self.url = url
+        self.url = self.first_url = url
+        self.other_urls = []
         self.token = token
         self.tls_context = ssl.create_default_context(cafile=ca_file)
+
+    def select_next_url(self, other_nodes):
+        """After a failure, move to the next node that the first one has named, or else back to the first."""
+        if self.url == self.first_url:
+            scheme = self.first_url.split("://")[0]  # A named node cannot turn TLS off.
+            self.other_urls = [f"{scheme}://{node['address'].split('://')[-1]}" for node in other_nodes]
+        self.url = self.other_urls.pop(0) if self.other_urls else self.first_url
 
     def call_method(self, method, body):
         """Return the response of one unary API method."""
@@ -85,6 +94,7 @@ def submit_operation(node, operation):
     may_be_admitted = False
     deadline = time.monotonic() + RETRY_DURATION_SECONDS
     while time.monotonic() < deadline:
+        failure = {}
         try:
             response = node.call_method("Submit", {"submissions": [{"operation": operation, "wait": "WAIT_CREDITED"}]})
             result = response["results"][0]
@@ -97,14 +107,16 @@ def submit_operation(node, operation):
             may_be_admitted |= not is_not_applied
             cause = failure["message"]
         except (OSError, http.client.HTTPException) as error:
-            if isinstance(error, urllib.error.HTTPError) and error.code in CREDENTIAL_STATUS_CODES:
+            if isinstance(error, urllib.error.HTTPError) and error.code in CREDENTIAL_STATUS_CODES and node.url == node.first_url:
                 sys.exit(f"{error.read().decode()}\nretry only with --id {operation['id']}")
             if isinstance(error, urllib.error.HTTPError) and error.code == INVALID_REQUEST_STATUS_CODE:
                 sys.exit(f"{error.read().decode()}\n{unknown_outcome_message if may_be_admitted else 'the node refused this request'}")
             may_be_admitted = True
             cause = error
-        print(f"retrying: {cause}", file=sys.stderr)
-        time.sleep(1)
+        node.select_next_url(failure.get("otherNodes", []))
+        print(f"retrying on {node.url}: {cause}", file=sys.stderr)
+        if node.url == node.first_url:
+            time.sleep(1)
     sys.exit(unknown_outcome_message)
 
 
@@ -112,7 +124,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--url", required=True, help="a node's API address, as https://host:port, or http:// on loopback")
     parser.add_argument("--token-file", type=Path, help="a token with the submit permission, from: cairn credential issue")
-    parser.add_argument("--ca-file", help="the node's certificate, from: cairn credential certificate")
+    parser.add_argument("--ca-file", help="the certificates of the trusted nodes, each from: cairn credential certificate")
     parser.add_argument("--key-file", required=True, type=Path, help="the owner's private key file, as cairn keygen writes it")
     parser.add_argument("--sender", required=True, type=int)
     parser.add_argument("--recipient", required=True, type=int)

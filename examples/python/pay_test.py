@@ -13,9 +13,19 @@ def build_error_response(effect, is_retryable=False):
     return {"results": [{"status": "STATUS_UNSPECIFIED", "error": error}]}
 
 
-def submit_with_responses(*responses):
-    node = mock.Mock()
-    node.call_method.side_effect = responses
+def submit_with_responses(*responses, called_urls=None):
+    node = pay.Node("https://first:1", None, None)
+    remaining = list(responses)
+
+    def call_method(method, body):
+        if called_urls is not None:
+            called_urls.append(node.url)
+        response = remaining.pop(0)
+        if isinstance(response, BaseException):
+            raise response
+        return response
+
+    node.call_method = call_method
     with mock.patch("time.sleep"):
         return pay.submit_operation(node, {"id": "ID"})
 
@@ -39,6 +49,15 @@ class SubmitOperationTest(unittest.TestCase):
             refusal = urllib.error.HTTPError("URL", 400, "Bad Request", {}, io.BytesIO(b"invalid amount"))
             with self.assertRaisesRegex(SystemExit, f"invalid amount\n{expected}"):
                 submit_with_responses(*earlier, refusal)
+
+    def test_other_nodes_are_called_in_order_and_with_tls(self):
+        unready = build_error_response("UNKNOWN", True)
+        unready["results"][0]["error"]["otherNodes"] = [{"address": "second:2"}, {"address": "http://third:3"}]
+        token_refusal = urllib.error.HTTPError("URL", 401, "Unauthorized", {}, io.BytesIO())
+        credited, urls = {"results": [{"status": "STATUS_CREDITED"}]}, []
+        result = submit_with_responses(unready, token_refusal, TimeoutError(), credited, called_urls=urls)
+        self.assertEqual(result, credited["results"][0])
+        self.assertEqual(urls, ["https://first:1", "https://second:2", "https://third:3", "https://first:1"])
 
     def test_id_is_printed_before_the_first_attempt(self):
         with mock.patch("builtins.print") as print_mock, self.assertRaises(KeyboardInterrupt):

@@ -41,35 +41,29 @@ func TestOneNodeCannotPresentAnOlderProvenBalance(t *testing.T) {
 	}
 }
 
-// refusingNode answers Submit with an error whose effect is "not applied", after failureCount calls with an unknown effect.
+// refusingNode answers Submit with an error whose effect is "not applied".
 type refusingNode struct {
 	cairnv1.UnimplementedCairnServiceHandler
-	failureCount atomic.Int64
+	callCount atomic.Int64
 }
 
 func (r *refusingNode) Submit(context.Context, *cairnv1.SubmitRequest) (*cairnv1.SubmitResponse, error) {
-	if r.failureCount.Add(-1) >= 0 {
-		return nil, context.DeadlineExceeded
-	}
+	r.callCount.Add(1)
 	failure := cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_INVALID_SIGNATURE, "scripted")
 	return &cairnv1.SubmitResponse{Results: []*cairnv1.SubmitResult{{Error: failure}}}, nil
 }
 
-func TestForwardedRetryNeverSaysNotApplied(t *testing.T) {
+// Its "not applied" would be false if a validator had received the operation.
+func TestArchiveSendsNoOperationToAValidator(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, func(spec *testnet.Spec) { spec.Archives = 1 })
-	validator := &refusingNode{}
+	validator, archive := &refusingNode{}, n.ListArchiveNodes()[0]
 	for _, node := range n.ListValidatorNodes() {
 		n.replaceAPI(node, validator)
 	}
-	submit := func() *cairnv1.Error {
-		return n.submitOperation(n.ListArchiveNodes()[0], n.signTransfer(1, 2, 1), routingAny).Error
-	}
-	n.waitUntil(func() bool { return submit().Is(client.ErrInvalidSignature) })
-	for failureCount := range int64(2) {
-		validator.failureCount.Store(failureCount)
-		failure := submit()
-		require.ErrorIs(t, failure, client.ErrInvalidSignature)
-		require.Equal(t, client.EffectUnknown, failure.Effect)
-	}
+	failure := n.submitOperation(archive, n.signTransfer(1, 2, 1), routingAny).Error
+	require.ErrorIs(t, failure, client.ErrNotHosted)
+	require.Equal(t, client.EffectNotApplied, failure.Effect)
+	n.RequireOtherNodes(archive, failure)
+	require.Zero(t, validator.callCount.Load())
 }

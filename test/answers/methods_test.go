@@ -26,6 +26,9 @@ const subjectChain = 2
 // nodeMethods describe the node and no chain. GetRecoveryLog, which is never forwarded, has its own check.
 var nodeMethods = []string{"GetNetwork", "ListEpochChanges", "GetStatus", "StoreReservations", "GetRecoveryLog"}
 
+// provableMethods have answers in listCalls that a node can fetch from other validators with a proof.
+var provableMethods = []string{"GetBlock", "FindBlock", "GetPayment"}
+
 // subject is a payment to subjectChain and a record that it wrote.
 type subject struct {
 	transfer, record             *client.Operation
@@ -145,7 +148,8 @@ func (n *testNetwork) listCalls(node localnet.Node, s *subject, routing cairnv1.
 }
 
 // requireEveryMethodRefused requires that node fails each method of the service, apart from
-// exemptMethods, with expected. A call that may be forwarded must succeed, unless the chain is stopped.
+// exemptMethods, with expected. Without a routing option, a call must succeed if it has a proof and the chain
+// is not stopped. Every other call must fail in the same way, and succeed on the first node that its error names.
 func (n *testNetwork) requireEveryMethodRefused(node localnet.Node, s *subject, expected error, exemptMethods ...string) {
 	local, forwarded := n.listCalls(node, s, routingLocal), n.listCalls(node, s, routingAny)
 	var names []string
@@ -158,11 +162,14 @@ func (n *testNetwork) requireEveryMethodRefused(node localnet.Node, s *subject, 
 		if local[name] != nil && !slices.Contains(exemptMethods, name) {
 			failure := cairnv1.ConvertError(local[name]())
 			assert.True(n.t, failure.Is(expected), "%s with ROUTING_LOCAL returned %q, expected %v", name, failure, expected)
-			if failure = cairnv1.ConvertError(forwarded[name]()); errors.Is(expected, client.ErrStopped) {
-				assert.True(n.t, failure != nil && failure.Is(expected), "%s with forwarding returned %q, expected %v", name, failure, expected)
-			} else {
-				assert.Nil(n.t, failure, "%s with forwarding", name)
+			err := forwarded[name]()
+			if slices.Contains(provableMethods, name) && !errors.Is(expected, client.ErrStopped) {
+				assert.NoError(n.t, err, "%s with a proof from another validator", name)
+				continue
 			}
+			assert.ErrorIs(n.t, cairnv1.ConvertError(err), expected, "%s without a routing option", name)
+			other := n.RequireOtherNodes(node, err)[0]
+			assert.NoError(n.t, n.listCalls(other, s, routingAny)[name](), "%s on %s, which %s has named", name, other, node)
 		}
 	}
 }
@@ -178,15 +185,20 @@ func TestStoppedChainIsRefusedByEveryMethod(t *testing.T) {
 	_, err := n.connectNode(node).GetRecoveryLog(n.ctx, &cairnv1.GetRecoveryLogRequest{FirstBatchHeight: height, LastBatchHeight: height})
 	require.ErrorIs(t, cairnv1.ConvertError(err), client.ErrStopped, "GetRecoveryLog of a batch with a block of the chain")
 
-	// The payer's chain runs, so its requests succeed, and the Go client gets the batches from another node.
+	// The payer's chain runs, so its requests succeed as far as they have proofs, and the Go client gets the batches from another node.
 	payment, err := n.connectNode(node).GetPayment(n.ctx, &cairnv1.GetPaymentRequest{Sender: new(uint64(1)), Id: s.transfer.ID.String(), IncludeReceipt: true})
 	require.NoError(t, err)
 	require.Len(t, payment.Receipt.Entries, 2)
-	submitted, err := n.connectNode(node).Submit(n.ctx, &cairnv1.SubmitRequest{Submissions: []*cairnv1.Submission{
-		{EncodedOperation: codec.Encode(n.signTransfer(1, subjectChain, 1)), Wait: cairnv1.Wait_WAIT_CREDITED},
-	}})
-	require.NoError(t, err)
-	require.Equal(t, cairnv1.Status_STATUS_CREDITED, submitted.Results[0].Status, "%v", submitted.Results[0])
+	submission := &cairnv1.Submission{EncodedOperation: codec.Encode(n.signTransfer(1, subjectChain, 1)), Wait: cairnv1.Wait_WAIT_CREDITED}
+	submit := func(node localnet.Node) *cairnv1.SubmitResult {
+		response, err := n.connectNode(node).Submit(n.ctx, &cairnv1.SubmitRequest{Submissions: []*cairnv1.Submission{submission}})
+		require.NoError(t, err)
+		return response.Results[0]
+	}
+	sent := submit(node)
+	require.Equal(t, cairnv1.Status_STATUS_SENT, sent.Status, "%v", sent)
+	require.ErrorIs(t, sent.Error, client.ErrStopped)
+	require.Equal(t, cairnv1.Status_STATUS_CREDITED, submit(n.RequireOtherNodes(node, sent.Error)[0]).Status)
 	require.NoError(t, n.client.StreamBatches(n.ctx, 0, client.StreamOptions{Last: s.recordResult.BatchHeight}, func(*client.CertifiedBatch) error { return nil }))
 }
 

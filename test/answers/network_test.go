@@ -14,6 +14,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/lab/fault"
 	"github.com/corvane-pay/cairn/internal/lab/localnet"
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
+	"github.com/corvane-pay/cairn/internal/ops/netclient"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 	"github.com/corvane-pay/cairn/test/harness"
@@ -54,6 +55,14 @@ func (n *testNetwork) waitUntil(condition func() bool) {
 
 func (n *testNetwork) connectNode(node localnet.Node) cairnv1.CairnServiceClient {
 	return n.client.ConnectNode(client.Node{Address: node.Addresses.API})
+}
+
+// connectThrough returns a client whose configuration lists only node.
+func (n *testNetwork) connectThrough(node localnet.Node) *client.Client {
+	connection, err := client.New(n.ctx, client.Config{Genesis: n.Directory.Genesis, Nodes: []client.Node{netclient.ConvertNode(node.BuildEntry())}})
+	require.NoError(n.t, err)
+	n.t.Cleanup(connection.Close)
+	return connection
 }
 
 func (n *testNetwork) runCommand(line string) (stdout, stderr string, exitCode int) {

@@ -63,7 +63,7 @@ func TestRetryReportsAPrunedCreditOnAnotherNodeOfTheValidator(t *testing.T) {
 	}
 }
 
-func TestCreditIsDirectAsSoonAsTheValidatorsOtherNodeIsBack(t *testing.T) {
+func TestCreditIsAnsweredAsSoonAsTheValidatorsOtherNodeIsBack(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, func(spec *testnet.Spec) { spec.NodesPerValidator, spec.Partitions = 2, 2 })
 	entry, sibling := n.ListValidatorNodes(0)[0], n.ListValidatorNodes(0)[1:]
@@ -78,22 +78,22 @@ func TestCreditIsDirectAsSoonAsTheValidatorsOtherNodeIsBack(t *testing.T) {
 	transfer := n.SignAsOwner(client.NewTransfer(payer, client.Leg{Recipient: findChain(entry.Partitions[0], payer+1), Amount: 1, HasVia: true, Via: via}))
 	sent, err := n.client.Submit(n.ctx, transfer, client.SubmitOptions{Wait: client.WaitCredited, SkipRecipientCheck: true})
 	require.NoError(t, err)
-	isRefundIndirect := func() bool {
+	isRefundUnanswered := func() bool {
 		query := apiconv.BuildCreditQuery(transfer, 0, sent.BatchHeight)
 		query.Retry = true
 		response, err := n.connectNode(entry).WaitCredits(n.ctx, &cairnv1.WaitCreditsRequest{Queries: []*cairnv1.CreditQuery{query}})
 		require.NoError(t, err)
-		return response.Results[0].Status != cairnv1.Status_STATUS_REFUNDED || response.Results[0].Indirect
+		return response.Results[0].Status != cairnv1.Status_STATUS_REFUNDED
 	}
 	require.NoError(t, n.Kill(n.ctx, sibling))
-	require.True(t, isRefundIndirect())
+	require.True(t, isRefundUnanswered())
 
 	require.NoError(t, n.Start(n.ctx, sibling))
 	n.WaitUntilReady(sibling)
 
-	// A slow answer of the sibling makes one attempt indirect.
-	for attempt := 1; isRefundIndirect(); attempt++ {
-		require.Less(t, attempt, 3, "every answer was indirect")
+	// A slow answer of the sibling can fail one attempt.
+	for attempt := 1; isRefundUnanswered(); attempt++ {
+		require.Less(t, attempt, 3, "no attempt was answered")
 	}
 }
 

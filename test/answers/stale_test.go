@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
-	"slices"
 	"testing"
 	"time"
 
@@ -37,7 +36,7 @@ func (n *testNetwork) waitUntilUnready(node localnet.Node) {
 	})
 }
 
-func TestStaleNodeForwardsOrRefusesEveryMethod(t *testing.T) {
+func TestStaleNodeProvesOrRefusesEveryMethod(t *testing.T) {
 	t.Parallel()
 	for name, injectFault := range map[string]func(*testNetwork, []localnet.Node) error{
 		"cut off": func(n *testNetwork, nodes []localnet.Node) error { return n.Isolate(n.ctx, nodes) },
@@ -75,23 +74,34 @@ func TestStaleNodeForwardsOrRefusesEveryMethod(t *testing.T) {
 			require.EqualValues(t, initialBalance, stale.Chain.Balance)
 
 			n.requireEveryMethodRefused(node, s, client.ErrNotReady)
-			current, failure := n.readChain(node, subjectChain, nil)
-			require.Nil(t, failure)
+			current, err := n.connectThrough(node).GetChain(n.ctx, subjectChain, client.ReadOptions{})
+			require.NoError(t, err)
 			require.EqualValues(t, initialBalance+5, current.Chain.Balance)
 			_, failure = n.readChain(node, subjectChain, &cairnv1.ReadOptions{AllowStale: true, Routing: routingLocal})
-			require.ErrorIs(t, failure, client.ErrNotReady, "allow_stale must not go below a forwarded answer")
+			require.ErrorIs(t, failure, client.ErrNotReady, "allow_stale must not go below a block that the node has passed on")
 		})
 	}
 }
 
-func TestPendingSubmissionIsForwardedWhenTheNodeBecomesStale(t *testing.T) {
+func TestPendingSubmissionNamesOtherNodesWhenTheNodeBecomesStale(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, nil)
+	node := n.ListNodes()[0]
+	connection := n.connectThrough(node)
 	require.NoError(t, n.Isolate(n.ctx, n.ListNodes()[:1]))
-	result := n.submitOperation(n.ListNodes()[0], n.signTransfer(8, 9, 1), routingAny)
+	submit := func(transfer *client.Operation) *cairnv1.SubmitResult {
+		failure := n.submitOperation(node, transfer, routingAny).Error
+		require.Equal(t, client.EffectUnknown, failure.GetEffect())
+		return n.submitOperation(n.RequireOtherNodes(node, failure)[0], transfer, routingAny)
+	}
+	result := submit(n.signTransfer(8, 9, 1))
 	require.Equal(t, cairnv1.Status_STATUS_SENT, result.Status, "error: %v", result.Error)
-	result = n.submitOperation(n.ListNodes()[0], n.signTransfer(8, 9, 2*initialBalance), routingAny)
+	result = submit(n.signTransfer(8, 9, 2*initialBalance))
 	require.Equal(t, cairnv1.Status_STATUS_DECLINED, result.Status, "error: %v", result.Error)
+
+	credited, err := connection.Submit(n.ctx, n.signTransfer(8, 9, 1), client.SubmitOptions{Wait: client.WaitCredited})
+	require.NoError(t, err)
+	require.Equal(t, client.StatusCredited, credited.Status)
 }
 
 func TestCommandAndWebPageShowStaleStateOnlyOnRequest(t *testing.T) {
@@ -123,47 +133,51 @@ func TestCommandAndWebPageShowStaleStateOnlyOnRequest(t *testing.T) {
 	require.Zero(t, exitCode, stderr)
 }
 
-func TestForwardedReadIsNotBelowAnEarlierAnswer(t *testing.T) {
-	t.Parallel()
-	n := startNetwork(t, nil)
-	node := n.ListNodes()[0]
-	n.refuseSubjectChain()
-	n.isolateForwardingTarget(node, subjectChain)
-	result := n.requireStatus(client.StatusCredited, n.signTransfer(5, 6, 1))
-	local, failure := n.readChain(node, 5, &cairnv1.ReadOptions{MinBatchHeight: uint64(result.BatchHeight)})
-	require.Nil(t, failure)
-
-	forwarded, failure := n.readChain(node, subjectChain, nil)
-	require.Nil(t, failure)
-	require.GreaterOrEqual(t, forwarded.Position.BatchHeight, local.Position.BatchHeight)
-}
-
-func TestForwardedReadIsNotBelowAnAnswerOfTheValidatorsOtherNode(t *testing.T) {
+// The host is cut off before the write, and is not stale yet when the reads start.
+func TestReadIsNotBelowABlockThatAnotherNodeOfTheValidatorHasPassedOn(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, func(spec *testnet.Spec) { spec.NodesPerValidator, spec.Partitions = 2, 2 })
 	entry, host := n.ListValidatorNodes(0)[0], n.ListValidatorNodes(0)[1]
-	var hosted []client.ChainID
-	for id := client.ChainID(1); len(hosted) < 2; id++ {
+	id := n.findHostedChains(host, 1)[0]
+	require.NoError(t, n.Isolate(n.ctx, []localnet.Node{host}))
+	written := n.requireStatus(client.StatusSent, n.SignAsOwner(client.NewSetRecord(id, []byte("key"), nil)))
+	_, err := n.connectNode(entry).GetBlock(n.ctx, &cairnv1.GetBlockRequest{
+		Chain: uint64(id), Height: uint64(written.BlockHeight), BatchHeight: uint64(written.BatchHeight),
+	})
+	require.NoError(t, err)
+	for _, node := range []localnet.Node{entry, host} {
+		_, failure := n.readChain(node, id, &cairnv1.ReadOptions{AllowStale: true})
+		require.ErrorIs(t, failure, client.ErrNotReady)
+		n.RequireOtherNodes(node, failure)
+	}
+}
+
+func TestNodeRefusesAChainThatItsValidatorsHostHasStopped(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, func(spec *testnet.Spec) { spec.NodesPerValidator, spec.Partitions = 2, 2 })
+	entry, host := n.ListValidatorNodes(0)[0], n.ListValidatorNodes(0)[1]
+	hosted := n.findHostedChains(host, 2)
+	n.stopChain(host, hosted[0])
+	acknowledged := n.submitOperation(host, n.SignAsOwner(client.NewSetRecord(hosted[1], []byte("key"), nil)), routingLocal)
+	require.Nil(t, acknowledged.Error)
+
+	_, failure := n.readChain(entry, hosted[0], nil)
+	require.ErrorIs(t, failure, client.ErrStopped)
+	_, failure = n.readChain(n.RequireOtherNodes(entry, failure)[0], hosted[0], nil)
+	require.Nil(t, failure)
+	running, failure := n.readChain(entry, hosted[1], nil)
+	require.Nil(t, failure)
+	require.Equal(t, host.Name, running.Position.Validator)
+	require.GreaterOrEqual(t, running.Position.BatchHeight, acknowledged.BatchHeight)
+}
+
+func (n *testNetwork) findHostedChains(host localnet.Node, count int) (hosted []client.ChainID) {
+	for id := client.ChainID(1); len(hosted) < count; id++ {
 		if n.client.Network().PartitionOf(id) == host.Partitions[0] {
 			hosted = append(hosted, id)
 		}
 	}
-	n.stopChain(host, hosted[0])
-	n.isolateForwardingTarget(entry, hosted[0])
-	acknowledged := n.submitOperation(host, n.SignAsOwner(client.NewSetRecord(hosted[1], []byte("key"), nil)), routingLocal)
-	require.Nil(t, acknowledged.Error)
-
-	forwarded, failure := n.readChain(entry, hosted[0], nil)
-	require.Nil(t, failure)
-	require.GreaterOrEqual(t, forwarded.Position.BatchHeight, acknowledged.BatchHeight)
-}
-
-// isolateForwardingTarget cuts off the validator to which node forwards the reads of chain id.
-func (n *testNetwork) isolateForwardingTarget(node localnet.Node, id client.ChainID) {
-	response, failure := n.readChain(node, id, nil)
-	require.Nil(n.t, failure)
-	others := slices.DeleteFunc(n.ListNodes(), func(other localnet.Node) bool { return other.Name != response.Position.Validator })
-	require.NoError(n.t, n.Isolate(n.ctx, others))
+	return hosted
 }
 
 func TestNodeWithASlowClockAcceptsPayments(t *testing.T) {

@@ -19,6 +19,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/ops/netclient"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+	"github.com/corvane-pay/cairn/test/harness"
 )
 
 func TestPrunedHistoryComesFromTheArchive(t *testing.T) {
@@ -39,13 +40,21 @@ func TestPrunedHistoryComesFromTheArchive(t *testing.T) {
 		})
 	}
 
-	// Through one validator, which must forward to the archive.
+	// Through one validator, which must fetch the proofs from the archive.
 	n.client = n.connect(client.Config{NetworkID: n.client.Network().ID, Addresses: []string{validator.Addresses.API}, DisableDiscovery: true})
 	require.Equal(t, sent.BlockHeight, n.requireStatus(client.StatusCredited, transfer).BlockHeight)
 	require.Equal(t, initialBalance+5, n.getBalance(2))
 	require.NoError(t, n.client.StreamBatches(n.ctx, partition, client.StreamOptions{Last: sent.BatchHeight}, ignoreBatch))
 	var rows []*cairnv1.StatementRow
-	period, err := n.client.StreamStatement(n.ctx, 1, time.Time{}, time.Time{}, func(page []*cairnv1.StatementRow) error { rows = append(rows, page...); return nil })
+	collectRows := func(page []*cairnv1.StatementRow) error {
+		rows = append(rows, page...)
+		return nil
+	}
+	// Rows have no proof, so only a client that may call other nodes gets them.
+	_, err := n.client.StreamStatement(n.ctx, 1, time.Time{}, time.Time{}, collectRows)
+	require.Equal(t, archive.Key, harness.RequireOtherNodes(t, n.Network, validator, err)[0].Key)
+	discovering := n.connect(client.Config{NetworkID: n.client.Network().ID, Addresses: []string{validator.Addresses.API}})
+	period, err := discovering.StreamStatement(n.ctx, 1, time.Time{}, time.Time{}, collectRows)
 	require.NoError(t, err)
 	require.EqualValues(t, initialBalance, period.OpeningBalance)
 	require.Len(t, rows, 1)

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/lab/testnet"
 )
 
 func skipWithoutPython(t *testing.T) {
@@ -23,14 +25,16 @@ func TestPythonExampleReportsUnknownEffects(t *testing.T) {
 
 func TestPythonExamplePays(t *testing.T) {
 	skipWithoutPython(t)
-	n := startNetwork(t, nil)
+	n := startNetwork(t, func(spec *testnet.Spec) { spec.Archives = 1 })
 	key, err := n.keyring.ListOwnerKeys(1)[0].MarshalText()
 	require.NoError(t, err)
 	arguments := []string{
-		"../../examples/python/pay.py", "--url", "http://" + n.ListNodes()[0].Addresses.API, "--key-file", writeFile(t, string(key)),
+		"../../examples/python/pay.py", "--key-file", writeFile(t, string(key)),
 		"--sender", "1", "--recipient", "0", "--amount", "1250", "--reference", "café",
 	}
-	for range 2 {
+	// The archive accepts no operation, and names validators.
+	for _, node := range append(n.ListArchiveNodes(), n.ListValidatorNodes()[0]) {
+		arguments = append(arguments, "--url", "http://"+node.Addresses.API)
 		output, err := exec.CommandContext(n.ctx, "python3", arguments...).CombinedOutput()
 		require.NoError(t, err, string(output))
 		id := regexp.MustCompile(`(\S+) STATUS_CREDITED`).FindSubmatch(output)[1]

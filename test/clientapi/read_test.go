@@ -8,6 +8,7 @@ import (
 	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/lab/fault"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+	"github.com/corvane-pay/cairn/test/harness"
 )
 
 type positionedResponse interface{ GetPosition() *cairnv1.Position }
@@ -29,29 +30,30 @@ func TestReadIsNeverBelowMinimumHeight(t *testing.T) {
 	require.Equal(t, cairnv1.ErrorReason_ERROR_REASON_NOT_READY, cairnv1.ConvertError(err).GetReason())
 
 	// The first call reads outside the partition's loop, and the second on it.
-	reads := map[string]func(*cairnv1.ReadOptions) (positionedResponse, error){
-		"GetChain": func(options *cairnv1.ReadOptions) (positionedResponse, error) {
+	reads := map[string]func(cairnv1.CairnServiceClient, *cairnv1.ReadOptions) (positionedResponse, error){
+		"GetChain": func(service cairnv1.CairnServiceClient, options *cairnv1.ReadOptions) (positionedResponse, error) {
 			return service.GetChain(n.ctx, &cairnv1.GetChainRequest{Chain: 1, Options: options})
 		},
-		"ListChains": func(options *cairnv1.ReadOptions) (positionedResponse, error) {
+		"ListChains": func(service cairnv1.CairnServiceClient, options *cairnv1.ReadOptions) (positionedResponse, error) {
 			return service.ListChains(n.ctx, &cairnv1.ListChainsRequest{Options: options})
 		},
 	}
 	local.MinBatchHeight = minimum
 	for name, read := range reads {
-		_, err := read(local)
+		_, err := read(service, local)
 		require.Equal(t, cairnv1.ErrorReason_ERROR_REASON_NOT_READY, cairnv1.ConvertError(err).GetReason(), name)
-		forwarded, err := read(&cairnv1.ReadOptions{MinBatchHeight: minimum})
+		_, err = read(service, &cairnv1.ReadOptions{MinBatchHeight: minimum})
+		other, err := read(n.connectNode(harness.RequireOtherNodes(t, n.Network, isolated[0], err)[0]), &cairnv1.ReadOptions{MinBatchHeight: minimum})
 		require.NoError(t, err, name)
-		require.GreaterOrEqual(t, forwarded.GetPosition().BatchHeight, minimum, name)
-		require.NotEqual(t, stale.Position.Validator, forwarded.GetPosition().Validator, name)
+		require.GreaterOrEqual(t, other.GetPosition().BatchHeight, minimum, name)
+		require.NotEqual(t, stale.Position.Validator, other.GetPosition().Validator, name)
 	}
 
 	n.setFaults(isolated, fault.Settings{})
 	for name, read := range reads {
 		var response positionedResponse
 		n.waitUntil(func() bool {
-			response, err = read(local)
+			response, err = read(service, local)
 			return err == nil
 		})
 		require.GreaterOrEqual(t, response.GetPosition().BatchHeight, minimum, name)
@@ -73,8 +75,9 @@ func TestLookupOnALaggingNodeShowsWhatTheClientHasSeen(t *testing.T) {
 	})
 	require.NoError(t, err)
 	require.EqualValues(t, initialBalance, local.Chain.Balance, "the isolated node must lack the payment")
-	_, err = lagging.GetBatchHeight(n.ctx, 0, client.ReadOptions{MinBatchHeight: height})
-	require.NoError(t, err)
+	// A proven batch shows the client that height. The node's own position is below it.
+	ignoreBatch := func(*client.CertifiedBatch) error { return nil }
+	require.NoError(t, lagging.StreamBatches(n.ctx, 0, client.StreamOptions{After: height - 1, Last: height}, ignoreBatch))
 	found, err := lagging.GetPayment(n.ctx, 1, transfer.ID)
 	require.NoError(t, err)
 	require.Equal(t, cairnv1.Status_STATUS_CREDITED, found.Payment.Status)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -22,6 +23,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+	"github.com/corvane-pay/cairn/test/harness"
 )
 
 func TestOutcomesAndRetries(t *testing.T) {
@@ -72,53 +74,53 @@ func TestAnyNodeRoutesAnyRequest(t *testing.T) {
 	n.stopNodes(sibling)
 	_, failure = readRemoteChain(cairnv1.Routing_ROUTING_VALIDATOR)
 	require.ErrorIs(t, failure, client.ErrUnavailable)
-	validator, failure = readRemoteChain(cairnv1.Routing_ROUTING_UNSPECIFIED)
-	require.Nil(t, failure)
-	require.NotEqual(t, entry.Name, validator)
+	_, failure = readRemoteChain(cairnv1.Routing_ROUTING_UNSPECIFIED)
+	_, err := n.connectNode(harness.RequireOtherNodes(t, n.Network, entry, failure)[0]).GetChain(n.ctx, &cairnv1.GetChainRequest{Chain: uint64(remote)})
+	require.NoError(t, err)
 
+	submit := func(member localnet.Node, transfer *client.Operation) *cairnv1.SubmitResult {
+		submission := &cairnv1.Submission{EncodedOperation: codec.Encode(transfer), Wait: cairnv1.Wait_WAIT_CREDITED}
+		response, err := n.connectNode(member).Submit(n.ctx, &cairnv1.SubmitRequest{Submissions: []*cairnv1.Submission{submission}, IncludeProofs: true})
+		require.NoError(t, err)
+		return response.Results[0]
+	}
 	for _, member := range append(n.ListArchiveNodes(), entry) {
-		request := &cairnv1.SubmitRequest{IncludeProofs: true}
 		for sender, recipient := range map[client.ChainID]client.ChainID{local: remote, remote: local} {
 			transfer := n.signOperation(client.NewTransfer(sender, client.Leg{Recipient: recipient, Amount: 1}))
-			request.Submissions = append(request.Submissions, &cairnv1.Submission{EncodedOperation: codec.Encode(transfer), Wait: cairnv1.Wait_WAIT_CREDITED})
-		}
-		response, err := n.connectNode(member).Submit(n.ctx, request)
-		require.NoError(t, err)
-		for _, result := range response.Results {
+			others := harness.RequireOtherNodes(t, n.Network, member, submit(member, transfer).Error)
+			// An archive does not know that the first validator has lost a node.
+			result := submit(slices.DeleteFunc(others, func(other localnet.Node) bool { return other.Key == entry.Key })[0], transfer)
 			require.Equal(t, cairnv1.Status_STATUS_CREDITED, result.Status, result.Error)
 			require.NotEmpty(t, result.Proof)
 		}
 	}
 }
 
-func TestCreditIsIndirectIfItDependsOnAnotherValidator(t *testing.T) {
+func TestCreditQueryNamesOtherNodesIfItDependsOnAnotherValidator(t *testing.T) {
 	n := startNetwork(t, nil)
 	entry, sibling := n.ListValidatorNodes(0)[0], n.ListValidatorNodes(0)[1]
 	local, remote := n.findChain(entry.Partitions[0]), n.findChain(sibling.Partitions[0])
 	// An account refunds a payment via itself, which the recipient's node learns only by tracing the route.
-	request := &cairnv1.WaitCreditsRequest{}
-	for expected, leg := range map[client.Status]client.Leg{
-		client.StatusCredited: {Recipient: remote, Amount: 1},
-		client.StatusRefunded: {Recipient: local, Amount: 1, HasVia: true, Via: remote},
-	} {
+	request, statuses := &cairnv1.WaitCreditsRequest{}, []cairnv1.Status{cairnv1.Status_STATUS_CREDITED, cairnv1.Status_STATUS_REFUNDED}
+	for index, leg := range []client.Leg{{Recipient: remote, Amount: 1}, {Recipient: local, Amount: 1, HasVia: true, Via: remote}} {
+		expected := []client.Status{client.StatusCredited, client.StatusRefunded}[index]
 		// Each has its own payer, because a trace cannot tell a credit from a refund in the same channel.
 		transfer := client.NewTransfer(client.ChainID(chainCount-1-len(request.Queries)), leg)
 		request.Queries = append(request.Queries, apiconv.BuildCreditQuery(transfer, 0, n.requireStatus(expected, transfer).BatchHeight))
 	}
-	countIndirect := func() (count int) {
-		response, err := n.connectNode(entry).WaitCredits(n.ctx, request)
+	waitForCredits := func(node localnet.Node) []*cairnv1.CreditResult {
+		response, err := n.connectNode(node).WaitCredits(n.ctx, request)
 		require.NoError(t, err)
-		for _, result := range response.Results {
-			require.Nil(t, result.Error)
-			if result.Indirect {
-				count++
-			}
-		}
-		return count
+		return response.Results
 	}
-	n.waitUntil(func() bool { return countIndirect() == 0 }) // A slow sibling also makes the node ask another validator.
+	for index, result := range waitForCredits(entry) {
+		require.Equal(t, statuses[index], result.Status, "%v", result)
+	}
 	n.stopNodes(sibling)
-	require.Equal(t, len(request.Queries), countIndirect())
+	for index, result := range waitForCredits(entry) {
+		require.Equal(t, cairnv1.Status_STATUS_UNSPECIFIED, result.Status)
+		require.Equal(t, statuses[index], waitForCredits(harness.RequireOtherNodes(t, n.Network, entry, result.Error)[0])[index].Status)
+	}
 }
 
 func TestStoppedChainIsServedByOtherValidators(t *testing.T) {

@@ -18,7 +18,7 @@ import (
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
-// The server under test hosts no partition, so it also forwards every request.
+// The server under test hosts no partition, so it also forwards every request to the nodes with its key.
 func TestTLSAndRateLimit(t *testing.T) {
 	n := startNetwork(t, nil)
 	certificateSource := httptest.NewTLSServer(nil)
@@ -26,6 +26,7 @@ func TestTLSAndRateLimit(t *testing.T) {
 	verifier, err := protocol.NewVerifier(n.directory.Genesis, protocol.Ed25519, nil)
 	require.NoError(t, err)
 	server := api.NewServer(api.Config{
+		Self:    client.Node{Key: n.ListNodes()[0].Key},
 		Genesis: n.directory.Genesis, Verifier: verifier, ListNodes: n.client.ListNodes, Limits: api.Limits{OperationsPerSecond: 1},
 		TLS: &tls.Config{Certificates: certificateSource.TLS.Certificates}, Logger: slog.New(slog.DiscardHandler),
 	})

@@ -15,6 +15,8 @@ const (
 	Version1Commit = "444d282"
 	// Version2Commit adds extents, history index 2, history segment 1 and closings.
 	Version2Commit = "f5c4ce1"
+	// Version3Commit is the only release whose nodes may run beside those of this build.
+	Version3Commit = "0e0bb7a"
 )
 
 // BuildRelease returns the path of the cairn binary of commit. The test's package must be directly below test/.

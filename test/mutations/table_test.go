@@ -88,23 +88,23 @@ var mutations = []mutation{
 	},
 	{
 		"a forwarded retry says not applied",
-		Substitution{"internal/node/api", `entry\.attempted \|\| attemptCount\.Load\(\) > 1`, `false && (${0})`},
+		Substitution{"internal/node/api", `attemptCount\.Load\(\) > 1`, `false && (${0})`},
 		"internal/node/api", "TestOwnValidatorsRefusalHasAnUnknownEffectAfterAnotherAttempt", `Not equal`,
 	},
 	{
-		"a forwarded answer raises no floor",
-		Substitution{"internal/node/api", `\) acknowledgeResponse\(.*\{`, `${0} return nil`},
-		"internal/node/api", "TestForwardedAnswerWithoutAPositionRaisesTheFloor", `Error Trace`,
+		"a proven answer raises no floor",
+		Substitution{"internal/node/api", `s\.partition\.floor\.raiseTo\(uint64\(height\)\)`, `_ = height`},
+		"internal/node/api", "TestProvenAnswerRaisesTheFloor", `Not equal`,
 	},
 	{
-		"a forwarder does not publish its floor",
-		Substitution{"internal/node/api", `\) publishFloor\(.*\{`, `${0} return nil`},
+		"a node forwards to the host of another validator",
+		Substitution{"internal/node/api", `return s\.listHosts\(to, true\)`, `return s.pool.ListCandidates(to.partition)`},
 		promisesDirectory, "TestAnswersHoldAcrossTheNodesOfAValidator", `went backward`,
 	},
 	{
-		"a refusal is passed on whatever its repetitions return",
-		Substitution{"internal/node/api", `case tally\.agreementCount < requiredCount:`, `case isNotApplied: ; ${0}`},
-		"internal/node/api", "TestEffectOfForwardedRefusal", `Not equal`,
+		"another validator's error is passed on",
+		Substitution{"internal/node/api", `if _, isProven := errors\.AsType\[provenError\]\(err\); isProven \{`, `if !cairnv1.ConvertError(err).Retryable {`},
+		"internal/node/api", "TestDenialOfEveryMemberIsNotPassedOn", `Not equal`,
 	},
 	{
 		"the client reports an abandoned attempt as not applied",

@@ -224,8 +224,12 @@ func TestEveryNodeOfADrainedValidatorSendsClientsElsewhere(t *testing.T) {
 			for connection.Network().PartitionOf(chain) != node.Partitions[0] {
 				chain++
 			}
-			response, failure := connection.ConnectNode(netclient.ConvertNode(node.BuildEntry())).GetChain(t.Context(),
-				&cairnv1.GetChainRequest{Chain: uint64(chain), Options: &cairnv1.ReadOptions{Routing: routing}})
+			request := &cairnv1.GetChainRequest{Chain: uint64(chain), Options: &cairnv1.ReadOptions{Routing: routing}}
+			response, failure := connection.ConnectNode(netclient.ConvertNode(node.BuildEntry())).GetChain(t.Context(), request)
+			if routing == cairnv1.Routing_ROUTING_UNSPECIFIED {
+				other := network.RequireOtherNodes(node, failure)[0]
+				response, failure = connection.ConnectNode(netclient.ConvertNode(other.BuildEntry())).GetChain(t.Context(), request)
+			}
 			validators, err = append(validators, response.GetPosition().GetValidator()), errors.Join(err, failure)
 		}
 		return validators, err

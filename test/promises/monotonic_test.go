@@ -121,6 +121,10 @@ var readMethods = map[string]func(*nodeCall, context.Context) error{
 		response, err := c.service.GetChannels(ctx, &cairnv1.GetChannelsRequest{Partition: uint32(c.partition), Options: c.options})
 		return checkPosition(c, response, err)
 	},
+	"GetPosition": func(c *nodeCall, ctx context.Context) error {
+		response, err := c.service.GetPosition(ctx, &cairnv1.GetPositionRequest{Partition: uint32(c.partition), Options: c.options})
+		return checkPosition(c, response, err)
+	},
 	// The block may be one that only another validator has shown.
 	"GetBlock": func(c *nodeCall, ctx context.Context) error {
 		_, err := c.service.GetBlock(ctx, &cairnv1.GetBlockRequest{

@@ -61,7 +61,7 @@ func (s *faultScheduler) stopMerchant() {
 	stopChain(s.ListValidatorNodes(indexes[:faultLimit]...))
 	running := s.connectValidator(indexes[faultLimit+1])
 	if !s.isPreviousBuild {
-		s.checkIndirectRefund(id, s.connectValidator(indexes[0]), running)
+		s.checkRefundByStoppedChain(id, s.connectValidator(indexes[0]), running)
 	}
 	for end := time.Now().Add(s.drawDuration()); time.Now().Before(end); time.Sleep(pollInterval) {
 		_, err := s.client.CheckpointChain(s.NewContext(), id)
@@ -86,9 +86,9 @@ func (s *faultScheduler) connectValidator(index int) cairnv1.CairnServiceClient 
 	return s.client.ConnectNode(nodes[slices.IndexFunc(nodes, func(node client.Node) bool { return node.Key == key })])
 }
 
-// checkIndirectRefund pays via chain id, which refunds because it is no relay. The validator on
-// which that chain is stopped can learn this only from another one, and must say so.
-func (s *faultScheduler) checkIndirectRefund(id client.ChainID, stopped, running cairnv1.CairnServiceClient) {
+// checkRefundByStoppedChain pays via chain id, which refunds because it is no relay. The validator on
+// which that chain is stopped can learn this only from another one's block, and must otherwise name other nodes.
+func (s *faultScheduler) checkRefundByStoppedChain(id client.ChainID, stopped, running cairnv1.CairnServiceClient) {
 	var query *cairnv1.CreditQuery
 	for ctx := s.NewContext(); query == nil; {
 		transfer := s.SignAsOwner(client.NewTransfer(refundedChain, client.Leg{Recipient: 0, Amount: 1, HasVia: true, Via: id}))
@@ -99,18 +99,17 @@ func (s *faultScheduler) checkIndirectRefund(id client.ChainID, stopped, running
 		}
 	}
 	query.Retry = true
-	waitForRefund := func(service cairnv1.CairnServiceClient, acceptsIndirect bool) (result *cairnv1.CreditResult) {
+	waitForRefund := func(service cairnv1.CairnServiceClient, acceptsOtherNodes bool) {
 		require.EventuallyWithT(s.t, func(c *assert.CollectT) {
 			response, err := service.WaitCredits(s.NewContext(), &cairnv1.WaitCreditsRequest{Queries: []*cairnv1.CreditQuery{query}})
 			require.NoError(c, err)
-			result = response.Results[0]
-			require.True(c, result.Error == nil && (acceptsIndirect || !result.Indirect), "refund by chain %d: %v", id, result)
+			result := response.Results[0]
+			require.True(c, result.Error == nil || acceptsOtherNodes && len(result.Error.OtherNodes) > 0, "refund by chain %d: %v", id, result)
+			assert.True(s.t, result.Error != nil || result.Status == cairnv1.Status_STATUS_REFUNDED, "refund by chain %d: %v", id, result)
 		}, harness.Timeout, pollInterval)
-		require.Equal(s.t, cairnv1.Status_STATUS_REFUNDED, result.Status)
-		return result
 	}
 	waitForRefund(running, false)
-	require.True(s.t, waitForRefund(stopped, true).Indirect, "a refund by stopped chain %d must be indirect", id)
+	waitForRefund(stopped, true)
 }
 
 // checkLocalRecovery checks that no node has lost its own data, which a fetch from peers would hide.

@@ -101,6 +101,11 @@ func (s *Server) runAdmissionChecks(ctx context.Context, p *partition, checks []
 		lookups = append(lookups, check.lookups...)
 	}
 	s.lookUpChannels(lookups)
+	for _, lookup := range lookups {
+		if lookup.isIndirect && lookup.deniesChain() { // A refusal would pass on an answer without a proof.
+			lookup.state.Error = errUnproven
+		}
+	}
 	s.recipients.recordLookups(s.network, lookups, s.config.Limits.RelayBacklog)
 
 	var admitted []*submission
@@ -121,7 +126,7 @@ func (s *Server) runAdmissionChecks(ctx context.Context, p *partition, checks []
 // refuseNewOperations fails the refused submissions that could still execute. It
 // returns the others, whose outcome or expiry the replica must report instead.
 func (s *Server) refuseNewOperations(ctx context.Context, p *partition, refusals map[*submission]*cairnv1.Error) (decided []*submission) {
-	isNew, _, err := readState(exemptFromLease(ctx, exemptAlways), p, nil, func(view *replica.View) (map[*submission]bool, error) {
+	isNew, _, err := readState(ctx, p, nil, func(view *replica.View) (map[*submission]bool, error) {
 		isNew := map[*submission]bool{}
 		for entry := range refusals {
 			if sender, err := view.ReadChain(entry.operation.Chain); err == nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
+	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
 	"github.com/corvane-pay/cairn/internal/node/budget"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
@@ -22,7 +23,10 @@ func includesCanonical(encoding cairnv1.Encoding) bool {
 // GetBlock implements cairnv1.CairnServiceHandler.
 func (s *Server) GetBlock(ctx context.Context, request *cairnv1.GetBlockRequest) (*cairnv1.GetBlockResponse, error) {
 	to := s.locateChain(request.Chain, takeRouting(&request.Routing))
-	return routeCall(ctx, s, to, request, (*partition).getBlock, cairnv1.CairnServiceClient.GetBlock)
+	return routeProvableCall(ctx, s, to, request, (*partition).getBlock, cairnv1.CairnServiceClient.GetBlock,
+		func(ctx context.Context, search *proofSearch, source *nodepool.Endpoint) (*cairnv1.GetBlockResponse, error) {
+			return search.fetchBlock(ctx, source, request)
+		})
 }
 
 func (p *partition) getBlock(ctx context.Context, request *cairnv1.GetBlockRequest) (*cairnv1.GetBlockResponse, error) {
@@ -30,7 +34,7 @@ func (p *partition) getBlock(ctx context.Context, request *cairnv1.GetBlockReque
 		return nil, newRequestError("batch_height must be positive")
 	}
 	// A stopped or refused chain answers nothing, its history included (P2, P3).
-	if _, _, err := p.readChain(exemptFromLease(ctx, exemptIfStale), request.Chain, newHistoryOptions(request.BatchHeight)); err != nil {
+	if _, _, err := p.readChain(ctx, request.Chain, newHistoryOptions(request.BatchHeight)); err != nil {
 		return nil, err
 	}
 	if p.needsReadSlot(request.BatchHeight, request.Encoding) {

@@ -39,24 +39,6 @@ func executePayroll(t *testing.T, legCount int) (*Server, *readFixture, *protoco
 	}, f, payroll
 }
 
-func TestSearchesOfOnePassShareASurvey(t *testing.T) {
-	server, f, payroll := executePayroll(t, 3)
-	p, runCount := f.partition, 0
-	p.lease.markRequired()
-	p.surveyHeight = func(since time.Time) (uint64, error) {
-		return p.floor.survey.getHeight(since, 0, func() (uint64, error) { runCount++; return 0, nil })
-	}
-	var waiters []*creditWaiter
-	for index := range 3 { // These were never sent, so no batch that a search finds answers the others.
-		query := apiconv.BuildCreditQuery(payroll, 0, 0)
-		query.OperationId = slices.Clone(query.OperationId)
-		query.OperationId[15] += byte(index + 1)
-		waiters = append(waiters, &creditWaiter{ctx: t.Context(), query: query, done: func(int, *cairnv1.CreditResult) {}})
-	}
-	creditLookup{server, p}.searchHistory(waiters)
-	require.Equal(t, 1, runCount)
-}
-
 func TestCreditQueryLooksUpOnlyItsLeg(t *testing.T) {
 	server, f, payroll := executePayroll(t, 20)
 	lookup, query := creditLookup{server, f.partition}, apiconv.BuildCreditQuery(payroll, 7, 0)

@@ -5,10 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"connectrpc.com/connect"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
@@ -25,13 +22,8 @@ type channelLookup struct {
 	query       *cairnv1.ChannelQuery
 	state       *cairnv1.ChannelState
 	batchHeight uint64
-	// isIndirect reports that the state may be from another validator or an archive.
+	// isIndirect reports that the state may be from another validator or an archive. It has no proof, so it is only a hint.
 	isIndirect bool
-	// needsMembers requests memberAnswers if the lookup is indirect. The caller must then disregard state.
-	needsMembers  bool
-	memberAnswers []*channelLookup
-	// faultLimit is the number of memberAnswers that may be false.
-	faultLimit int
 }
 
 func (l *channelLookup) hasState() bool { return l.state != nil && l.state.Error == nil }
@@ -43,8 +35,7 @@ func (l *channelLookup) deniesChain() bool {
 	return l.hasState() && (l.state.Kind == cairnv1.ChainKind_CHAIN_KIND_PLACEHOLDER || expectsRelay && l.state.Kind != cairnv1.ChainKind_CHAIN_KIND_RELAY)
 }
 
-// lookUpChannels answers lookups, with concurrent calls to their partitions. It returns
-// within lookupTimeout, and one more for each kind of confirmation that another validator's answers need.
+// lookUpChannels answers lookups, with concurrent calls to their partitions. It returns within lookupTimeout.
 func (s *Server) lookUpChannels(lookups []*channelLookup) {
 	ctx, cancel := context.WithTimeout(s.ctx, lookupTimeout)
 	defer cancel()
@@ -64,123 +55,39 @@ func (s *Server) lookUpChannels(lookups []*channelLookup) {
 		})
 	}
 	calls.Wait()
-	indirect := slices.DeleteFunc(slices.Clone(lookups), func(lookup *channelLookup) bool { return !lookup.isIndirect })
-	s.collectMemberAnswers(slices.DeleteFunc(slices.Clone(indirect), func(lookup *channelLookup) bool { return !lookup.needsMembers }))
-	s.confirmChainKinds(slices.DeleteFunc(indirect, func(lookup *channelLookup) bool { return lookup.needsMembers || !lookup.deniesChain() }))
 }
 
-// collectMemberAnswers repeats lookups on a quorum, of which f+1 are honest, and keeps what arrives within lookupTimeout.
-func (s *Server) collectMemberAnswers(lookups []*channelLookup) {
-	var calls sync.WaitGroup
-	defer calls.Wait()
-	for id, group := range groupByPartition(s.network, lookups, func(l *channelLookup) protocol.ChainID { return protocol.ChainID(l.query.Chain) }) {
-		calls.Go(func() {
-			committee, err := s.fetchCommittee(id)
-			if err != nil {
-				return
-			}
-			for chunk := range slices.Chunk(group, cairnv1.MaxReadItems) {
-				s.collectChunkAnswers(id, committee, chunk)
-			}
-		})
-	}
-}
-
-func (s *Server) collectChunkAnswers(id protocol.PartitionID, committee *protocol.EpochRecord, chunk []*channelLookup) {
-	ctx, cancel := context.WithTimeout(s.ctx, lookupTimeout)
-	defer cancel()
-	request := s.buildChannelsRequest(id, chunk)
-	invoke := func(ctx context.Context, endpoint *nodepool.Endpoint) (*cairnv1.GetChannelsResponse, error) {
-		ctx, _ = newProbeContext(ctx)
-		response, err := endpoint.Service.GetChannels(ctx, request)
-		if err != nil {
-			return nil, err
-		}
-		return response, checkItemResults(response.States, len(chunk))
-	}
-	members, answerCount := s.listOtherMembers(destination{partition: id}, protocol.PublicKey{}), 0
-	for answer := range nodepool.CallKeys(ctx, members, committee.Quorum(), lookupHedgeDelay, invoke) {
-		if answer.Err != nil {
-			return
-		}
-		for index, lookup := range chunk {
-			lookup.faultLimit = committee.FaultLimit()
-			lookup.memberAnswers = append(lookup.memberAnswers,
-				&channelLookup{query: lookup.query, state: answer.Value.States[index], batchHeight: answer.Value.Position.GetBatchHeight()})
-		}
-		if answerCount++; answerCount == committee.Quorum() {
-			return
-		}
-	}
-}
-
-func (s *Server) buildChannelsRequest(id protocol.PartitionID, lookups []*channelLookup) *cairnv1.GetChannelsRequest {
-	options := &cairnv1.ReadOptions{Routing: cairnv1.Routing_ROUTING_LOCAL, MinBatchHeight: s.getFloor(id).acknowledged.Load()}
-	request := &cairnv1.GetChannelsRequest{Partition: uint32(id), Options: options}
+// fetchChannels asks the validator's host of partition id and, if that fails, other nodes.
+func (s *Server) fetchChannels(ctx context.Context, id protocol.PartitionID, lookups []*channelLookup,
+) (response *cairnv1.GetChannelsResponse, isIndirect bool, err error) {
+	request := &cairnv1.GetChannelsRequest{Partition: uint32(id), Options: &cairnv1.ReadOptions{Routing: cairnv1.Routing_ROUTING_LOCAL}}
 	for _, lookup := range lookups {
 		request.Queries = append(request.Queries, lookup.query)
 	}
-	return request
-}
-
-// confirmChainKinds fails each of lookups whose chain's kind f+1 members do not confirm within lookupTimeout.
-func (s *Server) confirmChainKinds(lookups []*channelLookup) {
-	ctx, cancel := context.WithTimeout(s.ctx, lookupTimeout)
-	defer cancel()
-	for id, group := range groupByPartition(s.network, lookups, func(l *channelLookup) protocol.ChainID { return protocol.ChainID(l.query.Chain) }) {
-		for chunk := range slices.Chunk(group, cairnv1.MaxReadItems) {
-			request := s.buildChannelsRequest(id, chunk)
-			compare := func(ctx context.Context, endpoint *nodepool.Endpoint) (agreements []bool, err error) {
-				ctx, _ = newProbeContext(ctx)
-				response, err := endpoint.Service.GetChannels(ctx, request)
-				if err == nil {
-					err = checkItemResults(response.States, len(chunk))
-				}
-				for index := 0; err == nil && index < len(chunk); index++ {
-					agreements = append(agreements, response.States[index].Error == nil && response.States[index].Kind == chunk[index].state.Kind)
-				}
-				return agreements, err
-			}
-			for index, isConfirmed := range s.confirmItems(ctx, destination{partition: id}, protocol.PublicKey{}, len(chunk), lookupHedgeDelay, compare) {
-				if !isConfirmed {
-					chunk[index].state.Error = cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE, "fewer than f+1 members confirm the chain's kind")
-				}
-			}
+	if p := s.partitions[id]; p != nil {
+		if response, err = p.getChannels(ctx, request); err == nil && checkItemResults(response.States, len(lookups)) == nil {
+			return response, false, nil
 		}
 	}
-}
-
-func (s *Server) fetchChannels(ctx context.Context, id protocol.PartitionID, lookups []*channelLookup,
-) (response *cairnv1.GetChannelsResponse, isIndirect bool, err error) {
-	request := s.buildChannelsRequest(id, lookups)
-	var hasIndirectAnswer atomic.Bool
-	invoke := func(ctx context.Context, endpoint *nodepool.Endpoint) (*cairnv1.GetChannelsResponse, error) {
-		ctx, _ = newProbeContext(ctx)
-		response, err := endpoint.Service.GetChannels(ctx, request)
-		if err != nil {
-			return nil, err
-		}
-		if endpoint.Key != s.config.Self.Key {
-			hasIndirectAnswer.Store(true)
-		}
-		return response, checkItemResults(response.States, len(lookups))
+	type answer struct {
+		response   *cairnv1.GetChannelsResponse
+		isIndirect bool
 	}
-	err = s.serveOrForward(destination{partition: id},
-		func(p *partition) (err error) {
-			if response, err = p.getChannels(exemptFromLease(ctx, exemptAlways), request); err != nil {
-				return err
+	to := destination{partition: id}
+	candidates, hedgeDelay := s.listOwnHosts(to), lookupHedgeDelay
+	if len(candidates) > 0 && !candidates[0].HasRecentFailure() {
+		hedgeDelay = lookupTimeout / 2 // Only its answer is more than a hint.
+	}
+	candidates = append(candidates, s.listOtherHosts(to)...)
+	first, err := nodepool.Call(ctx, candidates[:min(len(candidates), maxLookupNodes)], hedgeDelay,
+		func(ctx context.Context, endpoint *nodepool.Endpoint) (answer, error) {
+			response, err := endpoint.Service.GetChannels(ctx, request)
+			if err == nil {
+				err = checkItemResults(response.States, len(lookups))
 			}
-			return checkItemResults(response.States, len(lookups))
-		},
-		func(candidates []*nodepool.Endpoint) (err error) {
-			// Only this validator's own answer is direct, so its node goes first even after a recent failure.
-			if own := slices.IndexFunc(candidates, func(endpoint *nodepool.Endpoint) bool { return endpoint.Key == s.config.Self.Key }); own > 0 {
-				candidates = slices.Concat(candidates[own:own+1], candidates[:own], candidates[own+1:])
-			}
-			response, err = nodepool.Call(ctx, candidates[:min(len(candidates), maxLookupNodes)], lookupHedgeDelay, invoke)
-			return err
+			return answer{response, endpoint.Key != s.config.Self.Key}, err
 		})
-	return response, hasIndirectAnswer.Load(), err
+	return first.response, first.isIndirect, err
 }
 
 // GetChannels implements cairnv1.CairnServiceHandler.
@@ -192,40 +99,22 @@ func (s *Server) GetChannels(ctx context.Context, request *cairnv1.GetChannelsRe
 	if err := checkReadItems(s.network, to.partition, request.Queries, (*cairnv1.ChannelQuery).GetChain); err != nil {
 		return nil, err
 	}
-	info, isRemote := connect.CallInfoForHandlerContext(ctx)
-	if s.acceptFloor(ctx, to.partition, request.Options.MinBatchHeight) {
-		if request.Options.MinBatchHeight == leaseRequestHeight {
-			return s.answerLeaseRequest(to.partition, info)
-		}
-		return &cairnv1.GetChannelsResponse{}, nil
-	}
-	if isRemote && info.RequestHeader().Get(probeHeader) != "" {
-		ctx = exemptFromLease(ctx, exemptAlways)
-		if p := s.partitions[to.partition]; p != nil && len(request.Queries) == 0 {
-			return p.answerHeightProbe(ctx, request.Options, info)
-		}
-	}
-	// A chain that this node cannot read fails only its own queries, unless another node can answer.
-	var local *cairnv1.GetChannelsResponse
-	serve := func(p *partition, ctx context.Context, request *cairnv1.GetChannelsRequest) (_ *cairnv1.GetChannelsResponse, err error) {
-		if local, err = p.getChannels(ctx, request); err == nil {
-			local.MaxChannelBacklog = s.config.Limits.RelayBacklog
-		}
-		for _, state := range local.GetStates() {
-			if isNodeFailure(state.Error) {
-				return nil, state.Error
-			}
-		}
-		return local, err
-	}
 	to.coversChain = func(id protocol.ChainID) bool {
 		return slices.ContainsFunc(request.Queries, func(query *cairnv1.ChannelQuery) bool { return query.Chain == uint64(id) })
 	}
-	response, err := routeCall(ctx, s, to, request, serve, cairnv1.CairnServiceClient.GetChannels)
-	if err != nil && local != nil {
-		return local, nil
+	serve := func(p *partition, ctx context.Context, request *cairnv1.GetChannelsRequest) (*cairnv1.GetChannelsResponse, error) {
+		response, err := p.getChannels(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		response.MaxChannelBacklog = s.config.Limits.RelayBacklog
+		// A chain that this node cannot read fails only its own queries.
+		for _, state := range response.States {
+			state.Error = s.addOtherNodes(to, state.Error)
+		}
+		return response, nil
 	}
-	return response, err
+	return routeCall(ctx, s, to, request, serve, cairnv1.CairnServiceClient.GetChannels)
 }
 
 // getChannels takes only handles from the loop. The queries read stored heads and

@@ -65,16 +65,11 @@ func (l creditLookup) resolveWaiters(waiters []*creditWaiter) {
 	})
 	l.searchRecentBatches(slices.Clone(settled))
 	for _, waiter := range settled {
-		if result := traced[waiter]; waiter.isSent && result.Error == nil && l.isHeightCertified(result) {
+		if result := traced[waiter]; waiter.isSent && result.Error == nil && !waiter.progress.isIndirect {
 			l.partition.credits.resolveWaiter(waiter, result)
 		}
 	}
 	l.searchHistory(slices.DeleteFunc(settled, (*creditWaiter).isResolved))
-}
-
-// isHeightCertified reports false for a height that only another node has claimed.
-func (l creditLookup) isHeightCertified(result *cairnv1.CreditResult) bool {
-	return result.BatchHeight <= l.partition.floor.acknowledged.Load()
 }
 
 // searchRecentBatches indexes again, latest first, the batches of the fingerprintRing that may hold
@@ -116,8 +111,9 @@ func (l creditLookup) indexBatch(height protocol.BatchHeight) bool {
 // answers the other queries for its credits, so a backlog costs one search per batch.
 func (l creditLookup) searchHistory(waiters []*creditWaiter) {
 	shouldDownload := len(waiters) > maxSingleSearches
-	ctx := recordArrivalTime(l.server.ctx) // Every waiter has arrived by now.
-	fetchPayment := func(query *cairnv1.CreditQuery) (*cairnv1.Payment, *cairnv1.Error) { return l.fetchPayment(ctx, query) }
+	fetchPayment := func(query *cairnv1.CreditQuery) (*cairnv1.Payment, *cairnv1.Error) {
+		return l.fetchPayment(l.server.ctx, query)
+	}
 	searchPayments(l.server.network, waiters, fetchPayment, func(waiter *creditWaiter, result *cairnv1.CreditResult) {
 		l.partition.credits.resolveWaiter(waiter, result)
 		height := protocol.BatchHeight(result.BatchHeight)
@@ -132,13 +128,10 @@ func (l creditLookup) indexRemoteBatch(height protocol.BatchHeight) bool {
 	s, p := l.server, l.partition
 	ctx, cancel := context.WithTimeout(s.ctx, historySearchTimeout)
 	defer cancel()
-	candidates := s.listCandidates(destination{partition: p.id})
+	candidates := s.listOtherHosts(destination{partition: p.id})
 	nodepool.PreferArchives(candidates)
 	batch, err := nodepool.Call(ctx, candidates, nodepool.ReadHedgeDelay, func(ctx context.Context, endpoint *nodepool.Endpoint) (*protocol.CertifiedBatch, error) {
-		stream, err := endpoint.Service.StreamBatches(ctx, &cairnv1.StreamBatchesRequest{
-			Partition: uint32(p.id), AfterBatchHeight: uint64(height - 1), LastBatchHeight: uint64(height),
-			Encoding: cairnv1.Encoding_ENCODING_CANONICAL, Routing: cairnv1.Routing_ROUTING_LOCAL,
-		})
+		stream, err := openBatchStream(ctx, endpoint, p.id, uint64(height-1), uint64(height))
 		if err != nil {
 			return nil, err
 		}
@@ -219,9 +212,7 @@ func searchPayments(network *protocol.Network, waiters []*creditWaiter, fetchPay
 				pruned[partition] = prunedPayment{waiter, failure}
 			}
 		}
-		result := describeCredit(query, payment, failure)
-		result.Indirect = waiter.progress.isIndirect
-		resolve(waiter, result)
+		resolve(waiter, describeCredit(query, payment, failure))
 	}
 }
 

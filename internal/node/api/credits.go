@@ -35,7 +35,12 @@ func (s *Server) WaitCredits(ctx context.Context, request *cairnv1.WaitCreditsRe
 func (s *Server) startCreditQueries(ctx context.Context, queries []*cairnv1.CreditQuery, routing cairnv1.Routing,
 	done func(index int, result *cairnv1.CreditResult),
 ) {
-	s.startWaiters(ctx, queries, routing, false, done)
+	s.startWaiters(ctx, queries, routing, false, func(index int, result *cairnv1.CreditResult) {
+		if result.Error != nil {
+			result.Error = s.addOtherNodes(s.locateChain(queries[index].Recipient, routing), result.Error)
+		}
+		done(index, result)
+	})
 }
 
 // startWaiters is startCreditQueries with the value of creditWaiter.isSent.
@@ -58,20 +63,18 @@ func (s *Server) startWaiters(ctx context.Context, queries []*cairnv1.CreditQuer
 			err = p.checkServing()
 		}
 		if err == nil {
-			s.waitLocally(ctx, p, to, queries, group)
+			s.waitLocally(ctx, p, queries, group)
 		} else {
-			s.startTask(func() { s.forwardCreditQueries(ctx, to, group, convertError(err)) })
+			failure := convertError(err)
+			s.startTask(func() { s.forwardCreditQueries(ctx, to, group, failure) })
 		}
 	}
 }
 
-// waitLocally hands waiters, which share one callback and isSent, to the tracker of p. Each of its results passes
-// the check of the recipient here (P2, P3), and a query that this node cannot answer is forwarded.
-func (s *Server) waitLocally(ctx context.Context, p *partition, to destination, queries []*cairnv1.CreditQuery, waiters []*creditWaiter) {
-	done, isSent := waiters[0].done, waiters[0].isSent
-	refused := &forwardQueue[*creditWaiter]{forward: func(group []*creditWaiter, failure *cairnv1.Error) {
-		s.startTask(func() { s.forwardCreditQueries(ctx, to, group, failure) })
-	}}
+// waitLocally hands waiters, which share one callback, to the tracker of p. Each of its results passes
+// the check of the recipient here (P2, P3).
+func (s *Server) waitLocally(ctx context.Context, p *partition, queries []*cairnv1.CreditQuery, waiters []*creditWaiter) {
+	done := waiters[0].done
 	// The tracker keeps the waiters of a canceled call until its next pass, so they have their own budget.
 	reservation := s.budgets.creditWaiters.NewReservation(getClient(ctx))
 	if err := reservation.Resize(int64(len(waiters))); err != nil {
@@ -90,10 +93,6 @@ func (s *Server) waitLocally(ctx context.Context, p *partition, to destination, 
 		if err := p.replica.CheckChain(protocol.ChainID(queries[index].Recipient)); err != nil {
 			result = &cairnv1.CreditResult{Tag: result.Tag, Error: convertError(err)}
 		}
-		if to.routing == cairnv1.Routing_ROUTING_UNSPECIFIED && isNodeFailure(result.Error) && ctx.Err() == nil {
-			refused.addItem(&creditWaiter{ctx: ctx, query: queries[index], index: index, done: done, isSent: isSent}, result.Error)
-			return
-		}
 		p.floor.raiseTo(result.BatchHeight)
 		done(index, result)
 	}
@@ -103,19 +102,11 @@ func (s *Server) waitLocally(ctx context.Context, p *partition, to destination, 
 	p.credits.addWaiters(waiters, time.Now())
 }
 
+// forwardCreditQueries sends waiters to the validator's host, or fails them with localFailure if that is this node.
 func (s *Server) forwardCreditQueries(ctx context.Context, to destination, waiters []*creditWaiter, localFailure *cairnv1.Error) {
 	request := &cairnv1.WaitCreditsRequest{Routing: cairnv1.Routing_ROUTING_LOCAL}
-	var forwarded []*creditWaiter
 	for _, waiter := range waiters {
-		// With isSent, the request is a submission for the payer's chain.
-		if err := s.checkChainNotStopped(protocol.ChainID(waiter.query.Recipient)); err != nil && !waiter.isSent {
-			waiter.resolve(&cairnv1.CreditResult{Error: convertError(err)})
-		} else {
-			forwarded, request.Queries = append(forwarded, waiter), append(request.Queries, waiter.query)
-		}
-	}
-	if waiters = forwarded; len(waiters) == 0 {
-		return
+		request.Queries = append(request.Queries, waiter.query)
 	}
 	forwardContext, cancel := context.WithCancel(ctx)
 	var tracing sync.WaitGroup
@@ -128,12 +119,6 @@ func (s *Server) forwardCreditQueries(ctx context.Context, to destination, waite
 	results, failure := forwardItems(forwardContext, s, to, len(waiters), localFailure,
 		func(ctx context.Context, endpoint *nodepool.Endpoint) ([]*cairnv1.CreditResult, error) {
 			response, err := endpoint.Service.WaitCredits(ctx, request)
-			for _, result := range response.GetResults() {
-				result.Indirect = result.Indirect || endpoint.Key != s.config.Self.Key
-			}
-			if len(response.GetResults()) == len(waiters) && endpoint.Key != s.config.Self.Key {
-				s.confirmCredits(ctx, to, endpoint, request.Queries, response.Results)
-			}
 			return response.GetResults(), err
 		})
 	cancel()
@@ -144,6 +129,8 @@ func (s *Server) forwardCreditQueries(ctx context.Context, to destination, waite
 		result := &cairnv1.CreditResult{Error: failure}
 		if failure == nil {
 			result = results[index]
+		} else if err := s.checkChainNotStopped(protocol.ChainID(waiter.query.Recipient)); err != nil {
+			result.Error = convertError(err)
 		}
 		switch reason := result.Error.GetReason(); {
 		case waiter.isResolved():
@@ -175,14 +162,18 @@ func (s *Server) traceOverdueCredits(ctx context.Context, waiters []*creditWaite
 // resolveSettledCredits answers those of waiters whose credit or refund one trace finds.
 func (s *Server) resolveSettledCredits(waiters []*creditWaiter) {
 	creditTracer{s.network.OperationTTL, s.lookUpChannels}.traceCredits(waiters, func(waiter *creditWaiter, result *cairnv1.CreditResult) {
-		if result.Error == nil {
+		if result.Error == nil && !waiter.progress.isIndirect {
 			resolveTracedCredit(waiter, result)
 		}
 	})
 }
 
 func resolveTracedCredit(waiter *creditWaiter, result *cairnv1.CreditResult) {
-	result.BatchHeight = 0 // It would be a height that this node has not acknowledged (P5).
+	if waiter.progress.isIndirect {
+		result = &cairnv1.CreditResult{Error: cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
+			"this validator cannot read a chain on the route of leg %d", waiter.query.Leg)}
+	}
+	result.BatchHeight = 0 // It is that of the lookup, and not of the credit's block.
 	waiter.resolve(result)
 }
 

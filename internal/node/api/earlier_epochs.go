@@ -67,7 +67,8 @@ func (e *earlierEpochs) loadVerifier(ctx context.Context, s *Server) (*protocol.
 		return stored, nil
 	}
 	root := s.config.Verifier.GetTrustRoot()
-	candidates := s.listCandidates(s.locateChain(uint64(protocol.AdminChain), cairnv1.Routing_ROUTING_UNSPECIFIED))
+	to := s.locateChain(uint64(protocol.AdminChain), cairnv1.Routing_ROUTING_UNSPECIFIED)
+	candidates := append(s.listOwnHosts(to), s.listOtherHosts(to)...)
 	nodepool.PreferArchives(candidates)
 	verifier, err := nodepool.Call(ctx, candidates, nodepool.ReadHedgeDelay, func(ctx context.Context, endpoint *nodepool.Endpoint) (*protocol.Verifier, error) {
 		verifier, err := protocol.NewVerifier(s.config.Genesis, s.config.Verifier.Scheme(), nil)

@@ -81,7 +81,7 @@ func newRequestError(format string, arguments ...any) *cairnv1.Error {
 }
 
 // isNodeFailure reports whether failure is particular to this node, so that
-// forwarding the request can help. Overload is not: all nodes share one leader.
+// another node can help. Overload is not: all nodes share one leader.
 func isNodeFailure(failure *cairnv1.Error) bool {
 	switch failure.GetReason() {
 	case cairnv1.ErrorReason_ERROR_REASON_NOT_READY, cairnv1.ErrorReason_ERROR_REASON_STOPPED,

@@ -143,15 +143,16 @@ func (s *Server) fetchBatchSummary(ctx context.Context, endpoint *nodepool.Endpo
 	return segment.summaries[height%segmentBatchCount], err
 }
 
-// proveExpiry returns nil once endpoint has sent every certified batch in which operation id of sender
-// could have executed, and none holds it. It then acknowledges the last of them.
-func (s *Server) proveExpiry(ctx context.Context, endpoint *nodepool.Endpoint, sender protocol.ChainID, id protocol.OperationID) error {
+// proveExpiry succeeds once endpoint has sent every certified batch in which operation id of sender
+// could have executed, and none holds it. It returns the height of the last of them.
+func (s *Server) proveExpiry(ctx context.Context, endpoint *nodepool.Endpoint, sender protocol.ChainID, id protocol.OperationID) (uint64, error) {
 	partition := s.network.PartitionOf(sender)
 	start, expiry := id.Timestamp().Add(-s.network.OperationTTL), id.Timestamp().Add(s.network.OperationTTL)
-	latest, err := s.fetchCertifiedHeight(ctx, endpoint, partition, 0)
+	response, err := s.fetchCertifiedPosition(ctx, endpoint, partition)
 	if err != nil {
-		return err
+		return 0, err
 	}
+	latest := response.Position.BatchHeight
 	// The search ends at the last batch before start, or at batch 1. The scan checks that.
 	// Its steps are powers of two, so searches with different values of latest probe the same heights.
 	first := uint64(1)
@@ -162,7 +163,7 @@ func (s *Server) proveExpiry(ctx context.Context, endpoint *nodepool.Endpoint, s
 		}
 		summary, err := s.fetchBatchSummary(ctx, endpoint, partition, probe, probe, expiry)
 		if err != nil && cairnv1.ConvertError(err).Reason != cairnv1.ErrorReason_ERROR_REASON_PRUNED {
-			return err
+			return 0, err
 		}
 		if err != nil || summary.timestamp < start {
 			first = probe
@@ -172,18 +173,17 @@ func (s *Server) proveExpiry(ctx context.Context, endpoint *nodepool.Endpoint, s
 	for height := first; height <= latest; height++ {
 		summary, err := s.fetchBatchSummary(ctx, endpoint, partition, height, latest, expiry)
 		if err != nil {
-			return err
+			return 0, err
 		}
 		if height == first && first > 1 && summary.timestamp >= start {
-			return fmt.Errorf("batch %d does not precede the operation's time to live", first)
+			return 0, fmt.Errorf("batch %d does not precede the operation's time to live", first)
 		}
 		if _, found := slices.BinarySearch(summary.operationHashes, hash); found {
-			return fmt.Errorf("batch %d holds the operation", height)
+			return 0, fmt.Errorf("batch %d holds the operation", height)
 		}
 		if summary.timestamp > expiry {
-			s.raiseFloor(partition, endpoint, height)
-			return nil
+			return height, nil
 		}
 	}
-	return fmt.Errorf("the latest batch, %d, does not follow the operation's time to live", latest)
+	return 0, fmt.Errorf("the latest batch, %d, does not follow the operation's time to live", latest)
 }

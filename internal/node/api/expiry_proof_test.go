@@ -37,7 +37,7 @@ func TestExpiryProofsShareTheirDownloads(t *testing.T) {
 	archive.batches[69] = certifyOperations(f.committee, 70, executed)
 	f.addMembers(t, archiveStub{stubNode: archive.stubNode, err: newStatus(cairnv1.ErrorReason_ERROR_REASON_PRUNED)})
 	f.addNode(t, nodepool.Node{Key: protocoltest.DeriveKey(1), Archive: true}, archive)
-	_, service := f.startForwarder(t, forwarderSigner)
+	_, service := f.startRestoringHost(t)
 	getPayment := func(operation *protocol.Operation) error {
 		_, err := service.GetPayment(t.Context(), &cairnv1.GetPaymentRequest{Sender: new(uint64(payerID)), Id: operation.ID.String()})
 		return err
@@ -53,7 +53,7 @@ func TestExpiryProofsShareTheirDownloads(t *testing.T) {
 	}
 	require.Less(t, archive.batchCount.Load(), 2*lastHeight)
 	// The cached batches also refute a false expiry.
-	requireReason(t, cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE, getPayment(executed))
+	requireReason(t, cairnv1.ErrorReason_ERROR_REASON_NOT_READY, getPayment(executed))
 }
 
 func TestSummaryCacheEvictsTheLeastRecentlyUsedSegment(t *testing.T) {

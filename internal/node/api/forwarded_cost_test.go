@@ -36,8 +36,10 @@ func TestForwardedResponseIsChargedBeforeItIsDecoded(t *testing.T) {
 			f := newForwardingFixture(4)
 			var callCount atomic.Int64
 			// The host sends 4 MiB that cannot be decoded, so only their size can cause the refusal.
-			f.addHTTPNode(t, nodepool.Node{Key: forwarderSigner.PublicKey()}, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-				callCount.Add(1)
+			f.addHTTPNode(t, nodepool.Node{Key: forwarderSigner.PublicKey()}, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				if request.URL.Path != cairnv1.CairnServiceListEpochChangesProcedure { // That is the probe of a slow host.
+					callCount.Add(1)
+				}
 				writer.Header().Set("Content-Type", "application/grpc")
 				_, _ = writer.Write(append(binary.BigEndian.AppendUint32([]byte{0}, 4<<20), make([]byte, 4<<20)...))
 			}))
@@ -86,13 +88,13 @@ func TestRefusalOfAHedgedResponseDoesNotCancelACompleteOne(t *testing.T) {
 	var refusal error
 	charge := func(context.Context, int64, int64) error { return refusal }
 	err := runChargedForwarding(t.Context(), charge, true, func(ctx context.Context) error {
-		members := server.listOtherMembers(destination{}, forwarderSigner.PublicKey())
+		members := server.listOtherHosts(destination{})
 		_, err := members[0].Service.GetBlock(ctx, &cairnv1.GetBlockRequest{})
 		require.NoError(t, err)
 		refusal = budget.ErrExhausted
 		_, err = members[1].Service.GetBlock(ctx, &cairnv1.GetBlockRequest{})
 		require.Error(t, err)
-		return ctx.Err() // The first attempt needs ctx to acknowledge its height.
+		return ctx.Err() // The first attempt needs ctx to verify its proof.
 	})
 	require.NoError(t, err)
 }

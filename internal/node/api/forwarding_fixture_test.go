@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,9 +16,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
+	"github.com/corvane-pay/cairn/internal/node/eventloop"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
+	"github.com/corvane-pay/cairn/internal/replica"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -37,10 +40,10 @@ type stubNode struct {
 	fixture *forwardingFixture
 }
 
-func (n stubNode) GetChannels(_ context.Context, request *cairnv1.GetChannelsRequest) (*cairnv1.GetChannelsResponse, error) {
+func (n stubNode) GetPosition(_ context.Context, request *cairnv1.GetPositionRequest) (*cairnv1.GetPositionResponse, error) {
 	height := max(n.fixture.height.Load(), request.Options.GetMinBatchHeight())
 	certificate := n.fixture.committee.CertifyHeader(protocol.Header{Height: protocol.BatchHeight(height)}, protocol.PhaseCommit)
-	return &cairnv1.GetChannelsResponse{Position: &cairnv1.Position{BatchHeight: height, Certificate: codec.Encode(certificate)}}, nil
+	return &cairnv1.GetPositionResponse{Position: &cairnv1.Position{BatchHeight: height, Certificate: codec.Encode(certificate)}}, nil
 }
 
 func (stubNode) ListEpochChanges(context.Context, *cairnv1.ListEpochChangesRequest) (*cairnv1.ListEpochChangesResponse, error) {
@@ -97,6 +100,58 @@ func (f *forwardingFixture) startForwarder(t *testing.T, signer protocol.Signer)
 		require.NoError(t, <-served)
 	})
 	return server, pool.NewEndpoint(self).Service
+}
+
+// startRestoringHost is startForwarder for a Server that hosts the partition, with a replica that does not serve yet.
+func (f *forwardingFixture) startRestoringHost(t *testing.T) (*Server, cairnv1.CairnServiceClient) {
+	local := &readFixture{
+		scheduler: eventloop.NewScheduler(1, protocoltest.GenesisTime.Time()),
+		committee: f.committee, replicas: map[protocol.PublicKey]*replica.Replica{},
+	}
+	local.createReplica(t, forwarderSigner, nil)
+	var loopMutex sync.Mutex
+	local.loop.interceptTask = func(task func()) {
+		loopMutex.Lock()
+		defer loopMutex.Unlock()
+		task()
+	}
+	server, service := f.startForwarder(t, forwarderSigner)
+	server.partitions[0] = local.partition
+	return server, service
+}
+
+// startWithFaultyMember starts a restoring host whose first source is the only member that is served by faulty.
+func (f *forwardingFixture) startWithFaultyMember(t *testing.T, faulty, honest cairnv1.CairnServiceHandler) (*Server, cairnv1.CairnServiceClient) {
+	faultyKey := f.committee.Members[0].PublicKey()
+	f.addNode(t, nodepool.Node{Key: faultyKey}, faulty)
+	for _, member := range f.committee.Members[1:] {
+		f.addNode(t, nodepool.Node{Key: member.PublicKey()}, honest)
+	}
+	server, service := f.startRestoringHost(t)
+	for _, endpoint := range server.pool.ListEndpoints() {
+		if endpoint.Key != faultyKey {
+			endpoint.MarkFailed()
+		}
+	}
+	return server, service
+}
+
+// addOwnHost serves handler as the node of the forwarder's validator that hosts the partition.
+func (f *forwardingFixture) addOwnHost(t *testing.T, handler cairnv1.CairnServiceHandler) {
+	f.addNode(t, nodepool.Node{Key: forwarderSigner.PublicKey()}, handler)
+}
+
+// requireOtherNodes requires a retryable error with reason expected that names nodes of other validators.
+func requireOtherNodes(t *testing.T, expected cairnv1.ErrorReason, err error) {
+	t.Helper()
+	requireReason(t, expected, err)
+	failure := cairnv1.ConvertError(err)
+	require.True(t, failure.Retryable)
+	require.NotEmpty(t, failure.OtherNodes)
+	for _, node := range failure.OtherNodes {
+		require.NotEqual(t, forwarderSigner.PublicKey().String(), node.Key)
+		require.NotEmpty(t, node.Address)
+	}
 }
 
 var forwarderSigner = protocoltest.NewSigner("forwarder")

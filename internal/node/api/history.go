@@ -3,9 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -13,101 +11,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
-	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
-
-// forwardStream returns a function that continues a stream on other nodes. An error of send ends it.
-// verifier checks the stream of every node but the validator's own.
-func forwardStream[Request, Response any](ctx context.Context, s *Server, to destination, request *Request, send func(*Response) error,
-	verifier streamVerifier[Request, Response],
-	method func(cairnv1.CairnServiceClient, context.Context, *Request) (*connect.ServerStreamForClient[Response], error),
-) func([]*nodepool.Endpoint) error {
-	receive := func(ctx context.Context, candidates []*nodepool.Endpoint) error {
-		var source *nodepool.Endpoint
-		arrivedAt := time.Now()
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		var sendErr error
-		denials := s.newDenialCounter(to.partition)
-		var pruned error
-		mayAnswerLater := false
-		needsVerification := func() bool { return source.Key != s.config.Self.Key }
-		err := nodepool.Stream[Response]{
-			Open: func(ctx context.Context, endpoint *nodepool.Endpoint) (*connect.ServerStreamForClient[Response], error) {
-				prepared, err := prepareRequest(s, to.partition, endpoint, arrivedAt, request)
-				if err != nil {
-					return nil, err
-				}
-				source = endpoint
-				if needsVerification() {
-					prepared = verifier.startStream(prepared)
-				}
-				return method(endpoint.Service, ctx, removeUnsupportedToken(s, prepared))
-			},
-			Handle: func(response *Response) error {
-				if err := s.acknowledgeResponse(to.partition, source, request, response); err != nil {
-					return err
-				}
-				if err := s.publishFloor(ctx, to.partition); err != nil {
-					return err
-				}
-				if needsVerification() {
-					defer releaseStreamSlot(ctx)
-					var err error
-					if response, err = verifier.verifyResponse(ctx, source, response); err != nil {
-						return err
-					}
-				}
-				if sendErr = send(response); sendErr != nil {
-					cancel() // The failure is not the source's, so another node cannot help.
-				}
-				return sendErr
-			},
-			CheckError: func(endpoint *nodepool.Endpoint, err error) error {
-				if err == nil && needsVerification() {
-					err = verifier.verifyEnd(ctx, endpoint)
-				}
-				err = denials.checkError(endpoint, err)
-				switch {
-				case errors.Is(err, nodepool.ErrUnconfirmed):
-				case cairnv1.ConvertError(err).GetReason() == cairnv1.ErrorReason_ERROR_REASON_PRUNED:
-					pruned = err
-				default:
-					mayAnswerLater = true
-				}
-				return err
-			},
-		}.Receive(ctx, candidates)
-		if refusal := denials.explainError(pruned); !mayAnswerLater && cairnv1.ConvertError(refusal).GetReason() == cairnv1.ErrorReason_ERROR_REASON_INVALID_REQUEST {
-			err = refusal
-		}
-		return cmp.Or(sendErr, err)
-	}
-	return func(candidates []*nodepool.Endpoint) error {
-		expectGrowingResponse(ctx)
-		return runChargedForwarding(ctx, reserveStreamMessage, false, func(ctx context.Context) error { return receive(ctx, candidates) })
-	}
-}
-
-// removeUnsupportedToken returns request without its resume token while the network may have
-// nodes that refuse one with a hash. The request's height is that of the token.
-func removeUnsupportedToken[Request any](s *Server, request *Request) *Request {
-	if s.config.Verifier.LatestEpoch().HasVersion(protocol.Version3) {
-		return request
-	}
-	cloned := any(proto.Clone(any(request).(proto.Message)))
-	switch cloned := cloned.(type) {
-	case *cairnv1.WatchChainRequest:
-		cloned.ResumeToken = ""
-	case *cairnv1.StreamBatchesRequest:
-		cloned.ResumeToken = ""
-	}
-	return cloned.(*Request)
-}
 
 // streamCursor keeps the cursor fields of a stream's request at the point from which any node can resume.
 type streamCursor struct {
@@ -115,8 +23,6 @@ type streamCursor struct {
 	height *uint64
 	// token is empty unless the cursor has a hash.
 	token *string
-	// includesHash is false while the network may have nodes that refuse a token with a hash.
-	includesHash bool
 }
 
 func (c *streamCursor) advanceTo(cursor apiconv.Cursor) {
@@ -135,7 +41,7 @@ func (c *streamCursor) checkHash(hash protocol.Hash) error {
 // normalizeToken rewrites the token of a response at height, which may be another node's, and returns its cursor.
 func (c *streamCursor) normalizeToken(height uint64, token *string) apiconv.Cursor {
 	cursor, err := c.scope.ResolveCursor(0, *token)
-	if err != nil || cursor.Height != height || !c.includesHash {
+	if err != nil || cursor.Height != height {
 		cursor = apiconv.Cursor{Height: height}
 	}
 	*token = c.scope.FormatToken(cursor)
@@ -149,14 +55,15 @@ func (s *Server) resolveCursor(to destination, scope apiconv.CursorScope, height
 	if err != nil {
 		return nil, err
 	}
-	cursor := &streamCursor{scope, height, token, start.HashPrefix != "" || s.config.Verifier.LatestEpoch().ProtocolVersion >= protocol.Version3}
+	cursor := &streamCursor{scope, height, token}
 	cursor.advanceTo(start)
 	p := s.partitions[to.partition]
 	if p == nil || *height <= uint64(p.replica.Status().Consensus.CertifiedHeight)+1 {
 		return cursor, nil
 	}
 	// After a failed survey, the stream itself fails with a retryable error.
-	if limit, err := s.surveyHeight(to.partition, time.Now()); err == nil && *height > limit {
+	limit, err := s.surveys[p.id].cursors.getHeight(minCursorSurveyInterval, func() (uint64, error) { return s.runSurvey(p.id) })
+	if err == nil && *height > limit {
 		return nil, newRequestError("cursor %d is above batch %d, the latest of partition %d: it is from another network or partition, or from before a recovery",
 			*height, limit, to.partition)
 	}
@@ -167,7 +74,7 @@ func (s *Server) resolveCursor(to destination, scope apiconv.CursorScope, height
 func (p *partition) waitForBatch(ctx context.Context, height uint64) (uint64, error) {
 	for {
 		nextBatch := p.watchNextBatch()
-		position, err := p.readPosition(exemptFromLease(ctx, exemptAlways), nil)
+		position, err := p.readPosition(ctx, nil)
 		if err != nil || position.BatchHeight > height {
 			return position.GetBatchHeight(), err
 		}
@@ -199,14 +106,17 @@ func (s *Server) StreamBatches(ctx context.Context, request *cairnv1.StreamBatch
 		cursor.advanceTo(next)
 		return nil
 	}
-	return s.serveOrForward(to, func(p *partition) error { return p.streamBatches(ctx, request, cursor, send) },
-		forwardStream(ctx, s, to, request, send, &batchStreamVerifier{server: s, request: request, cursor: cursor}, cairnv1.CairnServiceClient.StreamBatches))
+	return s.routeRequest(to, route{
+		serve:     func(p *partition) error { return p.streamBatches(ctx, request, cursor, send) },
+		forward:   forwardStream(ctx, request, cairnv1.CairnServiceClient.StreamBatches, send),
+		askOthers: func(search *proofSearch) error { return search.streamBatches(ctx, request, cursor, send) },
+	})
 }
 
 // streamBatches relies on send to advance request.AfterBatchHeight.
 func (p *partition) streamBatches(ctx context.Context, request *cairnv1.StreamBatchesRequest, cursor *streamCursor, send func(*cairnv1.StreamBatchesResponse) error) error {
 	// A range with an explicit end does not depend on the node being current.
-	position, err := p.readPosition(exemptFromLease(ctx, exemptIfStale), &cairnv1.ReadOptions{
+	position, err := p.readPosition(ctx, &cairnv1.ReadOptions{
 		MinBatchHeight: max(request.AfterBatchHeight, request.MinBatchHeight), AllowStale: request.LastBatchHeight > 0,
 	})
 	if err != nil {
@@ -214,11 +124,10 @@ func (p *partition) streamBatches(ctx context.Context, request *cairnv1.StreamBa
 	}
 	defer releaseStreamSlot(ctx)
 	applied := position.BatchHeight
-	last := cmp.Or(request.LastBatchHeight, applied)
-	if request.Follow && request.LastBatchHeight == 0 {
-		last = math.MaxUint64
+	if !request.Follow {
+		request.LastBatchHeight = cmp.Or(request.LastBatchHeight, applied) // Another node can prove a range with an end.
 	}
-	for request.AfterBatchHeight < last {
+	for request.AfterBatchHeight < request.LastBatchHeight || request.Follow && request.LastBatchHeight == 0 {
 		if request.AfterBatchHeight == applied {
 			if applied, err = p.waitForBatch(ctx, applied); err != nil {
 				return err
@@ -292,14 +201,24 @@ func (s *Server) WatchChain(ctx context.Context, request *cairnv1.WatchChainRequ
 		cursor.advanceTo(next)
 		return nil
 	}
-	return s.serveOrForward(to, func(p *partition) error { return p.watchChain(ctx, request, cursor, send) },
-		forwardStream(ctx, s, to, request, send, &chainStreamVerifier{server: s, to: to, request: request, cursor: cursor}, cairnv1.CairnServiceClient.WatchChain))
+	buildProbe := func() *cairnv1.WatchChainRequest {
+		probe := proto.CloneOf(request)
+		probe.Follow, probe.Encoding = false, cairnv1.Encoding_ENCODING_CANONICAL
+		probe.Routing = cairnv1.Routing_ROUTING_LOCAL
+		return probe
+	}
+	// That a chain has no block in a range of batches has no proof.
+	return s.routeRequest(to, route{
+		serve:   func(p *partition) error { return p.watchChain(ctx, request, cursor, send) },
+		forward: forwardStream(ctx, request, cairnv1.CairnServiceClient.WatchChain, send),
+		askOthers: probeHistory(ctx, buildProbe, cairnv1.CairnServiceClient.WatchChain,
+			func(response *cairnv1.WatchChainResponse) bool { return len(response.Proofs) > 0 }),
+	})
 }
 
 // watchChain relies on send to advance request.AfterBatchHeight and to limit the
 // rate of responses without blocks.
 func (p *partition) watchChain(ctx context.Context, request *cairnv1.WatchChainRequest, cursor *streamCursor, send func(*cairnv1.WatchChainResponse) error) error {
-	// The stream's end is a claim about the chain's latest block, so it needs the lease like any read of state.
 	allowsStale := request.AllowStale && !request.Follow
 	for {
 		current, position, err := p.readChain(ctx, request.Chain, &cairnv1.ReadOptions{

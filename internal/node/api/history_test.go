@@ -52,7 +52,7 @@ func receiveAll[T any](stream *connect.ServerStreamForClient[T], err error) erro
 
 func TestForwardedStreamFailsIfMessageCannotBeSent(t *testing.T) {
 	f := newForwardingFixture(4)
-	f.addMembers(t, historyStub{stubNode{fixture: f}})
+	f.addOwnHost(t, historyStub{stubNode{fixture: f}})
 	server, service := f.startForwarder(t, forwarderSigner)
 	for err := error(nil); err == nil; {
 		err = server.budgets.responseBytes.NewReservation("127.0.0.1/32").Resize(64 << 10)
@@ -128,16 +128,4 @@ func TestStaleNodeServesWatchChainOnlyWithAllowStale(t *testing.T) {
 		_, _, err = f.listWatchedBlocks(t, request)
 		requireReason(t, cairnv1.ErrorReason_ERROR_REASON_NOT_READY, convertError(err))
 	}
-}
-
-func TestStaleHostWithoutALeaseRefusesWatchChain(t *testing.T) {
-	f := newReadFixture(t)
-	f.saveChannels(t, 1)
-	f.loop.interceptTask = func(func()) {}
-	require.True(t, f.scheduler.RunUntil(time.Minute, func() bool { return f.partition.replica.Status().Staleness != nil }))
-	f.runLoopInline()
-	f.partition.lease.markRequired()
-	f.partition.surveyHeight = func(time.Time) (uint64, error) { return 0, context.DeadlineExceeded }
-	_, _, err := f.listWatchedBlocks(t, &cairnv1.WatchChainRequest{Chain: uint64(payerID), AllowStale: true})
-	requireReason(t, cairnv1.ErrorReason_ERROR_REASON_NOT_READY, convertError(err))
 }

@@ -61,7 +61,7 @@ func startPayrollForwarder(t *testing.T) (*Server, *payrollNode, *cairnv1.GetPay
 			node.batches[uint64(body.Blocks[index].Chain)] = batch
 		}
 	}
-	f.addMembers(t, node)
+	f.addOwnHost(t, node)
 	server, _ := f.startForwarder(t, forwarderSigner)
 	return server, node, &cairnv1.GetPaymentRequest{Sender: new(uint64(payerID)), Id: operation.ID.String()}
 }

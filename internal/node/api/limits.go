@@ -81,12 +81,9 @@ const (
 	// pageTimeout ends a page of chains with proofs, before the client also asks another node.
 	pageTimeout = 50 * time.Millisecond
 	// lookupTimeout bounds one round of channel lookups on other nodes.
-	lookupTimeout    = 400 * time.Millisecond
+	lookupTimeout    = 800 * time.Millisecond
 	lookupHedgeDelay = 100 * time.Millisecond
 	maxLookupNodes   = 3
-	// minRefusingStreamAge is the age from which a SubmitStream that refuses a stopped chain tells its client to use another node.
-	// Every node may have stopped the chain, and each change of nodes repeats the requests of the running ones.
-	minRefusingStreamAge = time.Second
 	// maxStreamLag is the replica.Status.Lag above which a SubmitStream tells its client to use another node.
 	maxStreamLag      = 500 * time.Millisecond
 	heartbeatInterval = 100 * time.Millisecond

@@ -2,6 +2,8 @@ package api
 
 import (
 	"context"
+	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -10,6 +12,27 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
+
+// itemQueue collects items that come in bursts. The first one starts a call of process with all that follow within flushInterval.
+type itemQueue[T any] struct {
+	process func(items []T)
+	mutex   sync.Mutex
+	items   []T
+}
+
+func (q *itemQueue[T]) addItem(item T) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.items = append(q.items, item)
+	if len(q.items) == 1 {
+		time.AfterFunc(flushInterval, func() {
+			q.mutex.Lock()
+			defer q.mutex.Unlock()
+			q.process(q.items)
+			q.items = nil
+		})
+	}
+}
 
 // dependsOnState reports whether failure, which may be nil, is a refusal that a later batch can replace with an outcome.
 func dependsOnState(failure *cairnv1.Error) bool {
@@ -24,55 +47,24 @@ func dependsOnState(failure *cairnv1.Error) bool {
 
 // deferRefusals makes such a refusal of submissions wait for recheckRefusals. A node that is not yet
 // stale can lack the batch that executed a repeated operation. The caller must own submissions.
-func (s *Server) deferRefusals(ctx context.Context, p *partition, to destination, submissions []*submission) {
-	refused := &forwardQueue[*submission]{forward: func(entries []*submission, _ *cairnv1.Error) {
-		s.startTask(func() { s.recheckRefusals(ctx, p, to, entries) })
+func (s *Server) deferRefusals(ctx context.Context, p *partition, submissions []*submission) {
+	refused := &itemQueue[*submission]{process: func(entries []*submission) {
+		s.startTask(func() { s.recheckRefusals(ctx, p, entries) })
 	}}
 	for _, entry := range submissions {
 		entry.deferredRefusals = refused
 	}
 }
 
-// recheckRefusals submits again once the replica has reached the heights of a quorum, or else forwards.
-func (s *Server) recheckRefusals(ctx context.Context, p *partition, to destination, submissions []*submission) {
+// recheckRefusals submits again once the replica has reached the heights of a quorum, or else fails with a retryable error.
+func (s *Server) recheckRefusals(ctx context.Context, p *partition, submissions []*submission) {
 	if err := s.waitForQuorumHeights(ctx, submissions); err != nil {
-		s.forwardSubmissions(ctx, to, submissions, convertError(err))
+		for _, entry := range submissions {
+			entry.fail(convertError(err))
+		}
 		return
 	}
-	s.admitSubmissions(ctx, p, submissions, func(admitted []*submission) { s.submitLocally(ctx, p, to, admitted) })
-}
-
-// recheckHostRefusals is recheckRefusals for the results of host, another node of this validator, whose release
-// may defer no refusal. It replaces each such refusal with a second result or a retryable error.
-func (s *Server) recheckHostRefusals(ctx context.Context, host *nodepool.Endpoint, submissions []*submission, results []*cairnv1.SubmitResult) {
-	request := &cairnv1.SubmitRequest{Routing: cairnv1.Routing_ROUTING_LOCAL}
-	var refused []*submission
-	var resultIndexes []int
-	for index, entry := range submissions {
-		if failure := results[index].Error; dependsOnState(failure) {
-			refused = append(refused, &submission{operation: entry.operation, refusal: failure})
-			resultIndexes, request.Submissions = append(resultIndexes, index), append(request.Submissions, entry.request)
-		}
-	}
-	if len(refused) == 0 {
-		return
-	}
-	var response *cairnv1.SubmitResponse
-	err := s.waitForQuorumHeights(ctx, refused)
-	if err == nil {
-		response, err = host.Service.Submit(ctx, request)
-	}
-	if err == nil {
-		err = checkItemResults(response.Results, len(refused))
-	}
-	for index, resultIndex := range resultIndexes {
-		if err == nil {
-			results[resultIndex] = response.Results[index]
-		} else {
-			results[resultIndex].Error = cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_READY,
-				"%s has not repeated its refusal at the heights that a quorum reports: %v", host.Name, err).AssumeEarlierAttempt()
-		}
-	}
+	s.admitSubmissions(ctx, p, submissions, func(admitted []*submission) { s.submitLocally(ctx, p, admitted) })
 }
 
 // waitForQuorumHeights is waitForQuorumHeight for every partition on whose state the refusals of submissions depend.
@@ -99,17 +91,19 @@ func (s *Server) waitForQuorumHeights(ctx context.Context, submissions []*submis
 
 // waitForQuorumHeight returns nil once this validator's host of partition id, if any, has every batch that was certified before the call.
 func (s *Server) waitForQuorumHeight(ctx context.Context, id protocol.PartitionID) error {
-	if len(s.listOtherMembers(destination{partition: id}, s.config.Self.Key)) == 0 {
+	to := destination{partition: id}
+	if !slices.ContainsFunc(s.listOtherHosts(to), func(endpoint *nodepool.Endpoint) bool { return s.isMember(endpoint.Key) }) {
 		return nil
 	}
-	limit, err := s.getFloor(id).refusalSurvey.getHeight(time.Now(), 0, func() (uint64, error) { return s.runSurvey(id) })
+	limit, err := s.surveys[id].refusals.getHeight(0, func() (uint64, error) { return s.runSurvey(id) })
 	if err != nil {
 		return err
 	}
 	if p := s.partitions[id]; p != nil {
-		_, err = p.readPosition(exemptFromLease(ctx, exemptAlways), &cairnv1.ReadOptions{MinBatchHeight: limit})
-	} else if hosts := s.listCandidates(destination{partition: id, routing: cairnv1.Routing_ROUTING_VALIDATOR}); len(hosts) > 0 {
-		_, err = s.waitForRemoteHeight(id, hosts[0], limit)
+		_, err = p.readPosition(ctx, &cairnv1.ReadOptions{MinBatchHeight: limit})
+	} else if hosts := s.listOwnHosts(to); len(hosts) > 0 {
+		options := &cairnv1.ReadOptions{MinBatchHeight: limit, Routing: cairnv1.Routing_ROUTING_LOCAL, AllowStale: true}
+		_, err = forwardCall(ctx, s, hosts, &cairnv1.GetPositionRequest{Partition: uint32(id), Options: options}, cairnv1.CairnServiceClient.GetPosition)
 	}
 	return err
 }

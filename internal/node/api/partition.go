@@ -32,12 +32,9 @@ type partition struct {
 	index    atomic.Pointer[history.Index]
 	consumed fingerprintRing
 	floor    heightFloor
-	lease    heldLease
 	provers  proverCache
 	// removedSubscribers serves the queries of relays.
 	removedSubscribers chain.RemovedSubscriberCounter
-	// surveyHeight is Server.surveyHeight for this partition.
-	surveyHeight func(since time.Time) (uint64, error)
 
 	mutex      sync.Mutex
 	recent     [recentBatchCount]*protocol.CertifiedBatch
@@ -48,6 +45,16 @@ type partition struct {
 	// interruption is canceled and replaced whenever monitorServing finds that the replica does not serve.
 	interruption context.Context
 	interrupt    context.CancelCauseFunc
+}
+
+// heightFloor is the highest batch height in any answer of this process, which no later one may precede (P5). Only a proof
+// from another node raises it above the replica's height. After a restart, the signing fence covers it.
+type heightFloor struct{ acknowledged atomic.Uint64 }
+
+func (f *heightFloor) raiseTo(height uint64) {
+	for current := f.acknowledged.Load(); current < height && !f.acknowledged.CompareAndSwap(current, height); {
+		current = f.acknowledged.Load()
+	}
 }
 
 type batchTimestamp struct {

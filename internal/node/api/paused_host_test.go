@@ -21,18 +21,18 @@ func (blockedSearchNode) WaitCredits(ctx context.Context, _ *cairnv1.WaitCredits
 	return nil, ctx.Err()
 }
 
-func (n blockedSearchNode) GetChannels(ctx context.Context, request *cairnv1.GetChannelsRequest) (*cairnv1.GetChannelsResponse, error) {
-	response, err := n.stubNode.GetChannels(ctx, request)
+func (n blockedSearchNode) GetChannels(_ context.Context, request *cairnv1.GetChannelsRequest) (*cairnv1.GetChannelsResponse, error) {
+	response := &cairnv1.GetChannelsResponse{Position: &cairnv1.Position{BatchHeight: n.fixture.height.Load()}}
 	for range request.Queries {
 		response.States = append(response.States, &cairnv1.ChannelState{Kind: cairnv1.ChainKind_CHAIN_KIND_ACCOUNT, CreditSequence: 1, Received: 1})
 	}
-	return response, err
+	return response, nil
 }
 
 func TestRepeatedTransferIsTracedWhileItsForwardedQueryIsUnanswered(t *testing.T) {
 	t.Parallel()
 	fixture := newForwardingFixture(4)
-	fixture.addMembers(t, blockedSearchNode{stubNode{fixture: fixture}})
+	fixture.addOwnHost(t, blockedSearchNode{stubNode{fixture: fixture}})
 	server, _ := fixture.startForwarder(t, forwarderSigner)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()

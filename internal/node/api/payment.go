@@ -27,8 +27,9 @@ const (
 
 // GetPayment implements cairnv1.CairnServiceHandler.
 func (s *Server) GetPayment(ctx context.Context, request *cairnv1.GetPaymentRequest) (*cairnv1.GetPaymentResponse, error) {
-	if err := s.checkChainNotStopped(protocol.ChainID(request.GetSender())); err != nil {
-		return nil, err
+	to := s.locateChain(request.GetSender(), request.Routing)
+	if err := s.checkNotStopped(to.partition, to.coversChain); err != nil {
+		return nil, s.addOtherNodes(to, convertError(err))
 	}
 	response, err := s.lookUpPayment(ctx, request)
 	if errors.Is(err, receipt.ErrNoLeg) {
@@ -46,7 +47,6 @@ func (s *Server) lookUpPayment(ctx context.Context, request *cairnv1.GetPaymentR
 	if err := id.UnmarshalText([]byte(request.Id)); err != nil || !id.IsValid() {
 		return nil, newRequestError("id %.64q is not a UUIDv7", request.Id)
 	}
-	ctx = recordArrivalTime(ctx)
 	response := &cairnv1.GetPaymentResponse{}
 	collector := &proofCollector{
 		evidence: receipt.NewEvidence(protocol.ChainID(request.GetSender()), id), searched: map[receipt.Hop]bool{},

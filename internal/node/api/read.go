@@ -19,12 +19,11 @@ import (
 var errBelowMinimum = errors.New("below the requested minimum height")
 
 // findReadMinimum returns the least batch height at which a read with options may be answered.
-func (p *partition) findReadMinimum(ctx context.Context, options *cairnv1.ReadOptions) (protocol.BatchHeight, error) {
+func (p *partition) findReadMinimum(options *cairnv1.ReadOptions) (protocol.BatchHeight, error) {
 	if err := p.checkFreshness(options); err != nil {
 		return 0, err
 	}
-	leaseMinimum, err := p.findLeaseMinimum(ctx, options.GetAllowStale())
-	return protocol.BatchHeight(max(options.GetMinBatchHeight(), leaseMinimum, p.floor.acknowledged.Load())), err
+	return protocol.BatchHeight(max(options.GetMinBatchHeight(), p.floor.acknowledged.Load())), nil
 }
 
 // readState runs read on the replica's loop once the partition has reached the
@@ -43,7 +42,7 @@ func readState[T any](ctx context.Context, p *partition, options *cairnv1.ReadOp
 	if !options.GetAllowStale() {
 		interrupted = p.watchInterruption().Done()
 	}
-	minimum, err := p.findReadMinimum(ctx, options)
+	minimum, err := p.findReadMinimum(options)
 	if err != nil {
 		return zero, nil, err
 	}
@@ -89,7 +88,7 @@ func readState[T any](ctx context.Context, p *partition, options *cairnv1.ReadOp
 // readChainView returns a chain at block height minHeight or above. Only a refusal
 // or a wait for a minimum height goes through the replica's loop.
 func (p *partition) readChainView(ctx context.Context, id, minHeight uint64, options *cairnv1.ReadOptions) (ledger.ChainView, *cairnv1.Position, error) {
-	minimum, err := p.findReadMinimum(ctx, options)
+	minimum, err := p.findReadMinimum(options)
 	if err != nil {
 		return ledger.ChainView{}, nil, err
 	}
@@ -99,7 +98,7 @@ func (p *partition) readChainView(ctx context.Context, id, minHeight uint64, opt
 		return peeked, position, err
 	}
 	options = &cairnv1.ReadOptions{MinBatchHeight: uint64(minimum), AllowStale: options.GetAllowStale(), IncludeProof: options.GetIncludeProof()}
-	return readState(exemptFromLease(ctx, exemptAlways), p, options, func(view *replica.View) (ledger.ChainView, error) {
+	return readState(ctx, p, options, func(view *replica.View) (ledger.ChainView, error) {
 		handle := view.TakeChainHandle(protocol.ChainID(id))
 		read, err := handle.Load()
 		if err == nil && uint64(read.Chain.Height()) < minHeight {

@@ -94,14 +94,14 @@ func newReadFixture(t *testing.T) *readFixture {
 		committee: committee, replicas: map[protocol.PublicKey]*replica.Replica{},
 	}
 	for _, signer := range committee.Members {
-		f.startReplica(t, signer, accounts)
+		f.createReplica(t, signer, accounts).Start()
 	}
 	isReady := func() bool { return f.partition.replica.Status().Phase == replica.PhaseReady }
 	require.True(t, f.scheduler.RunUntil(time.Minute, isReady), "the replica is not ready")
 	return f
 }
 
-func (f *readFixture) startReplica(t *testing.T, signer protocol.Signer, accounts []genesis.Account) {
+func (f *readFixture) createReplica(t *testing.T, signer protocol.Signer, accounts []genesis.Account) *replica.Replica {
 	document, faults := f.committee.Genesis, fault.NewInjector(1)
 	f.loop, f.engine = &interceptedLoop{Loop: f.scheduler.NewLoop()}, &countingEngine{Engine: storage.NewMemoryEngine(faults)}
 	f.faults = faults
@@ -120,7 +120,7 @@ func (f *readFixture) startReplica(t *testing.T, signer protocol.Signer, account
 	})
 	require.NoError(t, err)
 	f.replicas[signer.PublicKey()], f.partition = hosted, newPartition(0, "validator", hosted, verifier)
-	hosted.Start()
+	return hosted
 }
 
 // saveChannels pays chains 1 to recipientCount, and runs past the payer's next checkpoints.

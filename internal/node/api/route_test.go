@@ -37,7 +37,11 @@ func TestStaleArchiveDoesNotReportPrunedHistory(t *testing.T) {
 	server := newStaleServer(t)
 	server.config.Self.Archive = true
 	server.pool.SetNodes([]nodepool.Node{{Key: protocoltest.DeriveKey(1)}})
-	err := server.serveOrForward(destination{}, (*partition).checkServing,
-		func([]*nodepool.Endpoint) error { return newStatus(cairnv1.ErrorReason_ERROR_REASON_PRUNED) })
+	err := server.routeRequest(destination{}, route{
+		serve: (*partition).checkServing,
+		askOthers: func(search *proofSearch) error {
+			return search.explainError(newStatus(cairnv1.ErrorReason_ERROR_REASON_PRUNED))
+		},
+	})
 	requireReason(t, cairnv1.ErrorReason_ERROR_REASON_NOT_READY, err)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/clientlib/receipt"
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/replica"
 	"github.com/corvane-pay/cairn/internal/storage/history"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
@@ -36,20 +37,11 @@ func (s *Server) locateSearch(request *cairnv1.FindBlockRequest) destination {
 }
 
 func (s *Server) routeBlockSearch(ctx context.Context, to destination, request *cairnv1.FindBlockRequest) (*cairnv1.FindBlockResponse, error) {
-	var response *cairnv1.FindBlockResponse
-	err := s.serveOrForward(to,
-		func(p *partition) (err error) {
-			response, err = p.findBlock(ctx, request)
-			return err
-		},
-		func(candidates []*nodepool.Endpoint) error {
-			response = &cairnv1.FindBlockResponse{}
-			return runChargedForwarding(ctx, reserveUnaryMessage, true, func(ctx context.Context) (err error) {
-				_, response.Proof, err = s.forwardBlockSearch(ctx, to, candidates, request)
-				return err
-			})
+	return routeProvableCall(ctx, s, to, request, (*partition).findBlock, cairnv1.CairnServiceClient.FindBlock,
+		func(ctx context.Context, search *proofSearch, source *nodepool.Endpoint) (*cairnv1.FindBlockResponse, error) {
+			found, err := search.findBlock(ctx, source, request)
+			return &cairnv1.FindBlockResponse{Proof: found.encoded}, err
 		})
-	return response, err
 }
 
 func (p *partition) findBlock(ctx context.Context, request *cairnv1.FindBlockRequest) (*cairnv1.FindBlockResponse, error) {
@@ -78,23 +70,39 @@ func (s *Server) fetchBlock(ctx context.Context, request *cairnv1.FindBlockReque
 func (s *Server) fetchChargedBlock(ctx context.Context, request *cairnv1.FindBlockRequest, needsEncoding bool, charge chargeFunc,
 ) (proof *protocol.BlockProof, encoded []byte, err error) {
 	to := s.locateSearch(request)
-	err = s.serveOrForward(to,
-		func(p *partition) (err error) {
-			if proof, err = p.searchBlock(ctx, request); err == nil && proof != nil {
-				err = charge(ctx, 0, estimateBlockBytes(proof.Block))
+	var found foundBlock
+	err = s.routeRequest(to, route{
+		serve: func(p *partition) (err error) {
+			if found.proof, err = p.searchBlock(ctx, request); err == nil && found.proof != nil {
+				err = charge(ctx, 0, estimateBlockBytes(found.proof.Block))
 			}
-			if err == nil && proof != nil && needsEncoding {
-				encoded, err = p.encodeBlockProof(proof)
+			if err == nil && found.proof != nil && needsEncoding {
+				found.encoded, err = p.encodeBlockProof(found.proof)
 			}
 			return err
 		},
-		func(candidates []*nodepool.Endpoint) error {
-			return runChargedForwarding(ctx, charge, true, func(ctx context.Context) (err error) {
-				proof, encoded, err = s.forwardBlockSearch(ctx, to, candidates, request)
+		forward: func(hosts []*nodepool.Endpoint) error {
+			return runChargedForwarding(ctx, charge, true, func(ctx context.Context) error {
+				response, err := forwardCall(ctx, s, hosts, request, cairnv1.CairnServiceClient.FindBlock)
+				if found.encoded = response.GetProof(); err == nil && len(found.encoded) > 0 {
+					found.proof, err = codec.Decode[protocol.BlockProof](found.encoded)
+				}
 				return err
 			})
-		})
-	return proof, encoded, err
+		},
+		askOthers: func(search *proofSearch) error {
+			return runChargedForwarding(ctx, charge, true, func(ctx context.Context) (err error) {
+				found, err = callSources(ctx, search, func(ctx context.Context, search *proofSearch, source *nodepool.Endpoint) (foundBlock, error) {
+					return search.findBlock(ctx, source, request)
+				})
+				return err
+			})
+		},
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	return found.proof, found.encoded, nil
 }
 
 // searchBlock returns nil if there is no such block yet. It does not check the votes.
@@ -109,7 +117,7 @@ func (p *partition) searchBlock(ctx context.Context, request *cairnv1.FindBlockR
 }
 
 func (p *partition) searchBlockAtHeight(ctx context.Context, request *cairnv1.FindBlockRequest, minBatchHeight uint64) (*protocol.BlockProof, error) {
-	current, position, err := p.readChainOrPlaceholder(exemptFromLease(ctx, exemptIfStale), protocol.ChainID(request.GetChain()), newHistoryOptions(minBatchHeight))
+	current, position, err := p.readChainOrPlaceholder(ctx, protocol.ChainID(request.GetChain()), newHistoryOptions(minBatchHeight))
 	if err != nil {
 		return nil, err
 	}
@@ -193,9 +201,14 @@ func (b *blockSearch) findOperation(id protocol.OperationID, network *protocol.N
 		}
 	}
 	if err == nil && b.found == nil && now > expiry {
-		return cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_EXPIRED, "chain %d did not execute operation %v, which expired at %v", b.current.ID(), id, expiry.Time())
+		return newExpiryError(network, b.current.ID(), id)
 	}
 	return err
+}
+
+func newExpiryError(network *protocol.Network, sender protocol.ChainID, id protocol.OperationID) error {
+	return cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_EXPIRED,
+		"chain %d did not execute operation %v, which expired at %v", sender, id, id.Timestamp().Add(network.OperationTTL).Time())
 }
 
 // findMessage tries the batches in candidates before it scans the history.

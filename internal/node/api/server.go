@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -69,9 +68,9 @@ type Server struct {
 	config        Config
 	network       *protocol.Network
 	startedAt     time.Time
-	processID     string // random; it changes whenever remoteFloors are lost
 	partitions    map[protocol.PartitionID]*partition
-	remoteFloors  []heightFloor // by partition
+	surveys       []partitionSurveys // by partition
+	hostProber    hostProber
 	pool          *nodepool.Pool
 	limiter       *rateLimiter
 	budgets       *budgets
@@ -96,7 +95,6 @@ func NewServer(config Config) *Server {
 		config:     config,
 		network:    config.Verifier.Network(),
 		startedAt:  time.Now(),
-		processID:  rand.Text(),
 		partitions: map[protocol.PartitionID]*partition{},
 		pool:       nodepool.New(&config.ForwardCredentials, &config.Self.Key),
 		limiter:    newRateLimiter(config.Limits),
@@ -104,7 +102,7 @@ func NewServer(config Config) *Server {
 		recipients: newRecipientCache(),
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
-	s.remoteFloors = make([]heightFloor, s.network.PartitionCount)
+	s.surveys = make([]partitionSurveys, s.network.PartitionCount)
 	s.httpServer = s.newHTTPServer()
 	s.pool.SetNodes(config.ListNodes())
 	for id, hosted := range config.Replicas {
@@ -114,7 +112,6 @@ func NewServer(config Config) *Server {
 	}
 	s.budgets.isArchiveLagging = s.isArchiveLagging
 	for _, p := range s.partitions {
-		s.startLeaseRenewal(p)
 		unsubscribe := p.replica.Subscribe(p.handleBatch)
 		s.tasks.Go(func() {
 			defer unsubscribe()

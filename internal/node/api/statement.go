@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
@@ -35,10 +36,17 @@ func (s *Server) StreamStatement(ctx context.Context, request *cairnv1.StreamSta
 	}
 	to := s.locateChain(request.Chain, takeRouting(&request.Routing))
 	writer := &statementWriter{request: request, stream: stream}
-	verifier := &statementVerifier{server: s, to: to, writer: writer}
-	defer verifier.closeComparisons()
-	return s.serveOrForward(to, func(p *partition) error { return writer.writeStatement(ctx, p) },
-		forwardStream(ctx, s, to, request, writer.sendResponse, verifier, cairnv1.CairnServiceClient.StreamStatement))
+	buildProbe := func() *cairnv1.StreamStatementRequest {
+		probe := proto.CloneOf(request)
+		probe.Routing = cairnv1.Routing_ROUTING_LOCAL
+		return probe
+	}
+	return s.routeRequest(to, route{
+		serve:   func(p *partition) error { return writer.writeStatement(ctx, p) },
+		forward: forwardStream(ctx, request, cairnv1.CairnServiceClient.StreamStatement, writer.sendResponse),
+		askOthers: probeHistory(ctx, buildProbe, cairnv1.CairnServiceClient.StreamStatement,
+			func(response *cairnv1.StreamStatementResponse) bool { return response.Period != nil }),
+	})
 }
 
 func (w *statementWriter) sendResponse(response *cairnv1.StreamStatementResponse) error {
@@ -104,7 +112,7 @@ func (w *statementWriter) writeStatement(ctx context.Context, p *partition) erro
 // position after which no batch can fall into the period. It calls sendHeartbeat during a long wait.
 func (p *partition) readClosedPeriod(ctx context.Context, request *cairnv1.StreamStatementRequest, sendHeartbeat func() error,
 ) (*chain.Chain, *cairnv1.Position, int64, error) {
-	position, err := p.readPosition(exemptFromLease(ctx, exemptIfStale), newHistoryOptions(0)) // On a stale node, the wait below fails.
+	position, err := p.readPosition(ctx, newHistoryOptions(0)) // On a stale node, the wait below fails.
 	err = cmp.Or(err, p.replica.CheckChain(protocol.ChainID(request.Chain)))
 	now := max(position.GetTimestampMs(), time.Now().UnixMilli())
 	to := cmp.Or(request.ToMs, max(now+1, request.FromMs))
@@ -127,7 +135,7 @@ func (p *partition) readClosedPeriod(ctx context.Context, request *cairnv1.Strea
 		return nil, nil, 0, err
 	}
 	// The period may include the opening of the chain.
-	current, position, err := p.readChain(exemptFromLease(ctx, exemptIfStale), request.Chain, newHistoryOptions(position.BatchHeight))
+	current, position, err := p.readChain(ctx, request.Chain, newHistoryOptions(position.BatchHeight))
 	return current, position, to, err
 }
 

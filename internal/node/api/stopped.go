@@ -9,8 +9,8 @@ import (
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
-// After a failed write, a chain refuses every request until a restart (P3). So the server neither forwards
-// a client's request for it, nor returns a batch with one of its blocks. The lookups that the server makes
+// After a failed write, a chain refuses every request until a restart (P3). So the server neither fetches a proof for
+// a client's request about it, nor returns a batch with one of its blocks. The lookups that the server makes
 // for a running chain's request, such as that of a transfer's recipient, still go to other validators.
 
 // chainFilter reports whether a request covers a chain.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"math"
-	"slices"
 	"sync"
 	"time"
 
@@ -26,7 +25,6 @@ type responseQueue struct {
 	maxItems int64
 	memory   streamMemory
 	notify   chan struct{}
-	openedAt time.Time
 
 	mutex     sync.Mutex
 	results   []*cairnv1.SubmitResult
@@ -41,7 +39,7 @@ func (s *Server) SubmitStream(ctx context.Context, stream *submitStream) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	maxItems := s.budgets.maxStreamItems
-	queue := &responseQueue{capacity: semaphore.NewWeighted(maxItems), maxItems: maxItems, notify: make(chan struct{}, 1), openedAt: time.Now()}
+	queue := &responseQueue{capacity: semaphore.NewWeighted(maxItems), maxItems: maxItems, notify: make(chan struct{}, 1)}
 	defer queue.memory.releaseAll()
 	sender.Go(func() { cancel(queue.sendResponses(ctx, stream)) })
 	for {
@@ -146,18 +144,9 @@ func (q *responseQueue) takeResponse() (response *cairnv1.SubmitStreamResponse, 
 		response.IdleMs = uint32(min(q.monitored.measureIdleTime().Milliseconds(), math.MaxUint32))
 		status := q.monitored.replica.Status()
 		response.LagMs = uint32(min(status.Lag.Milliseconds(), math.MaxUint32))
-		response.NotServing = !status.Serving || status.Staleness != nil || status.Lag > maxStreamLag ||
-			hasStoppedItem(response) && time.Since(q.openedAt) >= minRefusingStreamAge
+		response.NotServing = !status.Serving || status.Staleness != nil || status.Lag > maxStreamLag
 	}
 	return response, answeredCount
-}
-
-func hasStoppedItem(response *cairnv1.SubmitStreamResponse) bool {
-	return slices.ContainsFunc(response.Results, isStoppedItem) || slices.ContainsFunc(response.Credits, isStoppedItem)
-}
-
-func isStoppedItem[T itemResult](result T) bool {
-	return result.GetError().GetReason() == cairnv1.ErrorReason_ERROR_REASON_STOPPED
 }
 
 // takeItems removes and returns the first maxRequestItems of queue.

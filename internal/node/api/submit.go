@@ -21,19 +21,17 @@ type submission struct {
 	operation *protocol.Operation
 	// deliver receives the result exactly once, possibly on a replica's loop.
 	deliver func(*cairnv1.SubmitResult)
-	// attempted reports that the local replica failed with an unknown effect.
-	attempted bool
 	// hasLocalResult lets only the first of the replica's result and an interruption take effect.
 	hasLocalResult atomic.Bool
 	// deferredRefusals, if not nil, receives the submission if the local state refuses it.
-	deferredRefusals *forwardQueue[*submission]
+	deferredRefusals *itemQueue[*submission]
 	// refusal is why the submission is in such a queue.
 	refusal *cairnv1.Error
 }
 
 func (s *submission) fail(failure *cairnv1.Error) {
 	if s.deferredRefusals != nil && dependsOnState(failure) {
-		s.deferredRefusals.addItem(&submission{request: s.request, operation: s.operation, deliver: s.deliver, refusal: failure}, failure)
+		s.deferredRefusals.addItem(&submission{request: s.request, operation: s.operation, deliver: s.deliver, refusal: failure})
 		return
 	}
 	s.deliver(&cairnv1.SubmitResult{Error: failure})
@@ -85,11 +83,15 @@ func (s *Server) startSubmissions(ctx context.Context, requests []*cairnv1.Submi
 	submissions := make([]*submission, 0, len(requests))
 	legCount := 0
 	for index, request := range requests {
+		operation, err := decodeSubmission(request)
 		finish := func(result *cairnv1.SubmitResult) {
+			if result.Error != nil && operation != nil {
+				to := destination{partition: s.network.PartitionOf(operation.Chain), routing: routing, submission: true}
+				result.Error = s.addOtherNodes(to, result.Error)
+			}
 			result.Tag = request.Tag
 			done(index, result)
 		}
-		operation, err := decodeSubmission(request)
 		waitsForCredits := err == nil && request.Wait == cairnv1.Wait_WAIT_CREDITED && len(operation.Legs) > 0
 		if waitsForCredits {
 			if legCount += len(operation.Legs); legCount > maxRequestLegs {
@@ -115,8 +117,8 @@ func (s *Server) startSubmissions(ctx context.Context, requests []*cairnv1.Submi
 			err = p.checkServing()
 		}
 		if err == nil {
-			s.deferRefusals(ctx, p, to, group)
-			s.admitSubmissions(ctx, p, group, func(admitted []*submission) { s.submitLocally(ctx, p, to, admitted) })
+			s.deferRefusals(ctx, p, group)
+			s.admitSubmissions(ctx, p, group, func(admitted []*submission) { s.submitLocally(ctx, p, admitted) })
 		} else {
 			s.forwardSubmissions(ctx, to, group, convertError(err))
 		}
@@ -133,8 +135,8 @@ func decodeSubmission(request *cairnv1.Submission) (*protocol.Operation, error) 
 	return codec.Decode[protocol.Operation](request.EncodedOperation)
 }
 
-// submitLocally hands submissions to the replica, and forwards those that this node cannot serve.
-func (s *Server) submitLocally(ctx context.Context, p *partition, to destination, submissions []*submission) {
+// submitLocally hands submissions to the replica.
+func (s *Server) submitLocally(ctx context.Context, p *partition, submissions []*submission) {
 	if len(submissions) == 0 {
 		return // Only the last result stops the watch below, which retains ctx.
 	}
@@ -142,7 +144,6 @@ func (s *Server) submitLocally(ctx context.Context, p *partition, to destination
 	for index, entry := range submissions {
 		operations[index] = entry.operation
 	}
-	refused := &forwardQueue[*submission]{forward: func(entries []*submission, failure *cairnv1.Error) { s.forwardSubmissions(ctx, to, entries, failure) }}
 	weakMatches := s.newWeakMatchQueue(ctx, p)
 	handleResult := func(entry *submission, result replica.Result) {
 		if entry.hasLocalResult.Swap(true) {
@@ -151,20 +152,13 @@ func (s *Server) submitLocally(ctx context.Context, p *partition, to destination
 		if result.Err == nil {
 			p.floor.raiseTo(uint64(result.Outcome.BatchHeight))
 			if result.MayConflict {
-				weakMatches.addItem(weakMatch{entry, result}, nil)
+				weakMatches.addItem(weakMatch{entry, result})
 			} else {
 				entry.deliver(describeOutcome(result))
 			}
 			return
 		}
-		failure := convertError(result.Err)
-		isStopped := failure.Reason == cairnv1.ErrorReason_ERROR_REASON_STOPPED
-		if to.routing != cairnv1.Routing_ROUTING_UNSPECIFIED || !isNodeFailure(failure) || isStopped || ctx.Err() != nil {
-			entry.fail(failure)
-			return
-		}
-		entry.attempted = true
-		refused.addItem(entry, failure)
+		entry.fail(convertError(result.Err))
 	}
 	// The replica keeps an interrupted operation, which may still execute.
 	interruption := p.watchInterruption()
@@ -197,8 +191,8 @@ func describeOutcome(result replica.Result) *cairnv1.SubmitResult {
 	return described
 }
 
-// forwardSubmissions sends submissions to another node in the background, or fails
-// them with localFailure if there is none. It refuses those of stopped chains.
+// forwardSubmissions sends submissions to the validator's host in the background, or fails
+// them with localFailure if that is this node. It refuses those of stopped chains.
 func (s *Server) forwardSubmissions(ctx context.Context, to destination, submissions []*submission, localFailure *cairnv1.Error) {
 	s.startTask(func() {
 		request := &cairnv1.SubmitRequest{Routing: cairnv1.Routing_ROUTING_LOCAL}
@@ -218,13 +212,6 @@ func (s *Server) forwardSubmissions(ctx context.Context, to destination, submiss
 			func(ctx context.Context, endpoint *nodepool.Endpoint) ([]*cairnv1.SubmitResult, error) {
 				attemptCount.Add(1)
 				response, err := endpoint.Service.Submit(ctx, request)
-				switch {
-				case len(response.GetResults()) != len(submissions):
-				case endpoint.Key != s.config.Self.Key:
-					err = s.confirmRefusals(ctx, to, endpoint, request.Submissions, response.Results)
-				default:
-					s.recheckHostRefusals(ctx, endpoint, submissions, response.Results)
-				}
 				return response.GetResults(), err
 			})
 		for index, entry := range submissions {
@@ -232,7 +219,7 @@ func (s *Server) forwardSubmissions(ctx context.Context, to destination, submiss
 			if failure == nil {
 				result = results[index]
 			}
-			if entry.attempted || attemptCount.Load() > 1 {
+			if attemptCount.Load() > 1 {
 				result.Error = result.Error.AssumeEarlierAttempt()
 			}
 			entry.deliver(result)
@@ -260,10 +247,6 @@ func (s *Server) waitForLegs(ctx context.Context, operation *protocol.Operation,
 	result.Credits = make([]*cairnv1.CreditResult, len(queries))
 	var answerCount atomic.Int64
 	s.startWaiters(ctx, queries, routing, true, func(leg int, credit *cairnv1.CreditResult) {
-		if credit.Indirect && routing == cairnv1.Routing_ROUTING_VALIDATOR {
-			credit = &cairnv1.CreditResult{Tag: credit.Tag, Error: cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE,
-				"only another validator can report the credit of leg %d, but routing is %v", leg, routing)}
-		}
 		result.Credits[leg] = credit
 		if answerCount.Add(1) == int64(len(queries)) {
 			result.Status, result.Error = apiconv.CombineCredits(result.Credits)

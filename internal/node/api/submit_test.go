@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
-	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
@@ -47,30 +46,6 @@ func submitTransfer(t *testing.T, service cairnv1.CairnServiceClient) *cairnv1.S
 	return response.Results[0]
 }
 
-func TestEffectOfForwardedRefusal(t *testing.T) {
-	refused, expired := newRefusal(cairnv1.ErrorReason_ERROR_REASON_UNKNOWN_RECIPIENT), newRefusal(cairnv1.ErrorReason_ERROR_REASON_EXPIRED)
-	interrupted, broken := newRefusal(cairnv1.ErrorReason_ERROR_REASON_NOT_READY), submitAnswer{err: errors.New("connection reset")}
-	for name, test := range map[string]struct {
-		answers  []submitAnswer
-		expected cairnv1.ErrorEffect
-	}{
-		"every member refuses":           {[]submitAnswer{refused}, cairnv1.ErrorEffect_ERROR_EFFECT_UNKNOWN},
-		"a repetition executes":          {[]submitAnswer{refused, sentAnswer, refused}, cairnv1.ErrorEffect_ERROR_EFFECT_UNKNOWN},
-		"a repetition is interrupted":    {[]submitAnswer{refused, interrupted, refused}, cairnv1.ErrorEffect_ERROR_EFFECT_UNKNOWN},
-		"a repetition has no answer":     {[]submitAnswer{refused, broken, refused}, cairnv1.ErrorEffect_ERROR_EFFECT_UNKNOWN},
-		"an expiry outlasts any attempt": {[]submitAnswer{expired, broken, expired}, cairnv1.ErrorEffect_ERROR_EFFECT_FINAL},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newForwardingFixture(4)
-			stub := &submitStub{stubNode: stubNode{fixture: f}, answers: test.answers}
-			f.addMembers(t, stub)
-			_, service := f.startForwarder(t, forwarderSigner)
-			result := submitTransfer(t, service)
-			require.Equal(t, test.expected, result.Error.GetEffect(), "%v", result)
-		})
-	}
-}
-
 func TestOwnValidatorsRefusalHasAnUnknownEffectAfterAnotherAttempt(t *testing.T) {
 	refused, broken := newRefusal(cairnv1.ErrorReason_ERROR_REASON_BACKPRESSURE), submitAnswer{err: errors.New("connection reset")}
 	for expected, answers := range map[cairnv1.ErrorEffect][]submitAnswer{
@@ -89,37 +64,11 @@ func TestOwnValidatorsRefusalHasAnUnknownEffectAfterAnotherAttempt(t *testing.T)
 	}
 }
 
-// refusingStub refuses every operation, and counts those without a signature.
-type refusingStub struct {
-	stubNode
-	unsignedCount atomic.Int64
-}
-
-func (n *refusingStub) Submit(_ context.Context, request *cairnv1.SubmitRequest) (*cairnv1.SubmitResponse, error) {
-	operation, err := decodeSubmission(request.Submissions[0])
-	if err == nil && operation.Signature == (protocol.Signature{}) {
-		n.unsignedCount.Add(1)
-	}
-	return &cairnv1.SubmitResponse{Results: []*cairnv1.SubmitResult{newRefusal(cairnv1.ErrorReason_ERROR_REASON_UNKNOWN_RECIPIENT).result}}, err
-}
-
-func TestForwardedRefusalIsConfirmedWithoutTheSignature(t *testing.T) {
-	f, transfer := newForwardingFixture(4), newTransfer(time.Now(), 1)
-	stub := &refusingStub{stubNode: stubNode{fixture: f}}
-	f.addMembers(t, stub)
-	_, service := f.startForwarder(t, forwarderSigner)
-	transfer.Signature = forwarderSigner.Sign(transfer.ComputeDigest(f.committee.Network.ID))
-	response, err := service.Submit(t.Context(), &cairnv1.SubmitRequest{Submissions: []*cairnv1.Submission{{EncodedOperation: codec.Encode(transfer)}}})
-	require.NoError(t, err)
-	require.Equal(t, cairnv1.ErrorReason_ERROR_REASON_UNKNOWN_RECIPIENT, response.Results[0].Error.GetReason())
-	require.Positive(t, stub.unsignedCount.Load())
-}
-
 func TestEmptySubmissionDoesNotRetainItsContext(t *testing.T) {
 	f := newReadFixture(t)
 	retained := new(call)
 	pointer := weak.Make(retained)
-	new(Server).submitLocally(context.WithValue(t.Context(), callKey{}, retained), f.partition, destination{}, nil)
+	new(Server).submitLocally(context.WithValue(t.Context(), callKey{}, retained), f.partition, nil)
 	f.scheduler.RunFor(time.Second)
 	runtime.GC()
 	require.Nil(t, pointer.Value())

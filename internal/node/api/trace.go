@@ -2,7 +2,6 @@ package api
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -23,7 +22,7 @@ type traceProgress struct {
 	hop traceHop
 	// sequence is an upper bound on the credit's number on the channel into hop.
 	sequence uint64
-	// isIndirect reports that one of the lookups so far was.
+	// isIndirect reports that one of the lookups so far was. The result is then only a hint.
 	isIndirect bool
 }
 
@@ -42,20 +41,17 @@ func (t creditTracer) traceCredits(waiters []*creditWaiter, resolve func(*credit
 	for len(waiters) > 0 {
 		lookups := make([]*channelLookup, len(waiters))
 		for index, waiter := range waiters {
-			// Without isSent, a trace only starts a search for the credit's blocks, which are verified.
-			lookups[index] = &channelLookup{query: buildHopQuery(waiter.query, waiter.progress.hop), needsMembers: waiter.isSent}
+			lookups[index] = &channelLookup{query: buildHopQuery(waiter.query, waiter.progress.hop)}
 		}
 		t.lookUpChannels(lookups)
 		var advanced []*creditWaiter
 		for index, waiter := range waiters {
 			lookup, progress := lookups[index], &waiter.progress
-			answer := t.selectAnswer(waiter, lookup)
-			if answer == nil {
+			if !hasReachedHop(waiter, lookup) {
 				continue
 			}
 			progress.isIndirect = progress.isIndirect || lookup.isIndirect
-			if result := t.findResult(waiter.query, progress.hop, answer); result != nil {
-				result.Indirect = progress.isIndirect
+			if result := t.findResult(waiter.query, progress.hop, lookup); result != nil {
 				resolve(waiter, result)
 				continue
 			}
@@ -63,40 +59,18 @@ func (t creditTracer) traceCredits(waiters []*creditWaiter, resolve func(*credit
 			if waiter.query.Via == nil {
 				progress.hop = hopRecipient
 			}
-			progress.sequence = answer.state.CreditSequence
+			progress.sequence = lookup.state.CreditSequence
 			advanced = append(advanced, waiter)
 		}
 		waiters = advanced
 	}
 }
 
-// selectAnswer returns an answer to lookup which shows that the credit of waiter has reached its hop, or nil. Among the
-// answers of other members, f+1 must give the same result, and the sequence number is no less than an honest one's.
-func (t creditTracer) selectAnswer(waiter *creditWaiter, lookup *channelLookup) *channelLookup {
-	answers := []*channelLookup{lookup}
-	if lookup.isIndirect && lookup.needsMembers {
-		answers = slices.Clone(lookup.memberAnswers)
-	}
+// hasReachedHop reports whether lookup shows that the credit of waiter has reached its hop.
+func hasReachedHop(waiter *creditWaiter, lookup *channelLookup) bool {
 	progress := &waiter.progress
-	answers = slices.DeleteFunc(answers, func(answer *channelLookup) bool {
-		return !answer.hasState() || answer.state.Received < progress.sequence || progress.hop == hopPayer && answer.batchHeight < waiter.query.SentBatchHeight
-	})
-	slices.SortFunc(answers, func(a, b *channelLookup) int {
-		return cmp.Or(cmp.Compare(a.state.CreditSequence, b.state.CreditSequence), cmp.Compare(a.batchHeight, b.batchHeight))
-	})
-	type verdict struct {
-		status cairnv1.Status
-		reason cairnv1.ErrorReason
-	}
-	counts := map[verdict]int{}
-	for _, answer := range answers {
-		result := t.findResult(waiter.query, progress.hop, answer)
-		key := verdict{result.GetStatus(), result.GetError().GetReason()}
-		if counts[key]++; counts[key] > lookup.faultLimit {
-			return answer
-		}
-	}
-	return nil
+	return lookup.hasState() && lookup.state.Received >= progress.sequence &&
+		(progress.hop != hopPayer || lookup.batchHeight >= waiter.query.SentBatchHeight)
 }
 
 func buildHopQuery(credit *cairnv1.CreditQuery, hop traceHop) *cairnv1.ChannelQuery {

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -21,9 +22,8 @@ type weakMatch struct {
 
 // newWeakMatchQueue returns a queue that answers its items in the background. It fetches
 // blocks from any node, whatever the submission's routing, because each has a certificate.
-func (s *Server) newWeakMatchQueue(ctx context.Context, p *partition) *forwardQueue[weakMatch] {
-	return &forwardQueue[weakMatch]{forward: func(matches []weakMatch, _ *cairnv1.Error) {
-		ctx := recordArrivalTime(ctx)
+func (s *Server) newWeakMatchQueue(ctx context.Context, p *partition) *itemQueue[weakMatch] {
+	return &itemQueue[weakMatch]{process: func(matches []weakMatch) {
 		fetchBlock := func(operation *protocol.Operation) (*protocol.BlockProof, error) {
 			ctx, cancel := context.WithTimeout(ctx, proofTimeout)
 			defer cancel()
@@ -75,5 +75,5 @@ func (m weakMatch) describeMissingBlock(cause error) *cairnv1.Error {
 		reason = cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE
 	}
 	return cairnv1.NewError(reason, "an operation with ID %s was applied in block %d of chain %d, before protocol version 3; only that block shows whether it is this one: %v",
-		m.operation.ID, m.result.Outcome.BlockHeight, m.operation.Chain, cmp.Or(cause, error(errNoBlock)))
+		m.operation.ID, m.result.Outcome.BlockHeight, m.operation.Chain, cmp.Or(cause, errors.New("there is no such block yet")))
 }

@@ -45,29 +45,29 @@ func TestMatchOfAWeakDigestIsComparedWithTheBlock(t *testing.T) {
 func TestLocalSubmissionIsComparedWithTheBlockOfAnotherNode(t *testing.T) {
 	f, now := newForwardingFixture(4), time.Now()
 	proof := codec.Encode(certifyOperations(f.committee, 100, newTransfer(now, 1)).ProveBlock(0))
-	f.addMembers(t, stateStub{historyStub{stubNode{fixture: f}}, proof})
-	server, _ := f.startForwarder(t, forwarderSigner)
+	f.addMembers(t, archiveStub{stubNode: stubNode{fixture: f}, proof: proof})
+	server, _ := f.startRestoringHost(t)
 	answers := make(chan *cairnv1.SubmitResult, 1)
 	entry := &submission{operation: newTransfer(now, 2), deliver: func(answer *cairnv1.SubmitResult) { answers <- answer }}
 	result := replica.Result{Outcome: chain.Outcome{Result: protocol.ResultApplied, BatchHeight: 100}, MayConflict: true}
-	server.newWeakMatchQueue(t.Context(), newReadFixture(t).partition).addItem(weakMatch{entry, result}, nil)
+	server.newWeakMatchQueue(t.Context(), newReadFixture(t).partition).addItem(weakMatch{entry, result})
 	require.Equal(t, cairnv1.ErrorReason_ERROR_REASON_CONFLICT, (<-answers).Error.GetReason())
 
 	entry.operation = newTransfer(now, 1) // A retry on a restored node returns the first outcome.
-	server.newWeakMatchQueue(t.Context(), newReadFixture(t).partition).addItem(weakMatch{entry, result}, nil)
+	server.newWeakMatchQueue(t.Context(), newReadFixture(t).partition).addItem(weakMatch{entry, result})
 	require.Equal(t, cairnv1.Status_STATUS_SENT, (<-answers).Status)
 }
 
 func TestMatchOfAWeakDigestIsUnknownIfNoNodeHasTheBlock(t *testing.T) {
 	f := newForwardingFixture(4)
-	f.addMembers(t, prunedBlockStub{stubNode{fixture: f}})
+	f.addOwnHost(t, prunedBlockStub{stubNode{fixture: f}})
 	server, _ := f.startForwarder(t, forwarderSigner)
 	answers := make(chan *cairnv1.SubmitResult, 1)
 	neverExecuted := &submission{operation: newTransfer(time.Now(), 2), deliver: func(answer *cairnv1.SubmitResult) { answers <- answer }}
 	// In versions 1 and 2, this is the result for any operation with the ID and the first 8 digest bytes of an executed one.
 	result := replica.Result{Outcome: chain.Outcome{Result: protocol.ResultApplied, BatchHeight: 100}, Repeated: true, MayConflict: true}
 
-	server.newWeakMatchQueue(t.Context(), newReadFixture(t).partition).addItem(weakMatch{neverExecuted, result}, nil)
+	server.newWeakMatchQueue(t.Context(), newReadFixture(t).partition).addItem(weakMatch{neverExecuted, result})
 
 	require.Equal(t, cairnv1.ErrorReason_ERROR_REASON_OUTCOME_UNKNOWN, (<-answers).Error.GetReason())
 }

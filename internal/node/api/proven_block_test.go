@@ -9,7 +9,6 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
@@ -28,24 +27,6 @@ func requireReason(t *testing.T, expected cairnv1.ErrorReason, err error) {
 	require.Equal(t, expected, cairnv1.ConvertError(err).GetReason(), "%v", err)
 }
 
-func TestOneMemberCannotExpireASubmissionByFailingTheCall(t *testing.T) {
-	f := newForwardingFixture(4)
-	f.addMembers(t, &submitStub{stubNode: stubNode{fixture: f}, answers: []submitAnswer{{err: newStatus(cairnv1.ErrorReason_ERROR_REASON_EXPIRED)}, sentAnswer}})
-	_, service := f.startForwarder(t, forwarderSigner)
-	result := submitTransfer(t, service)
-	require.Equal(t, cairnv1.Status_STATUS_SENT, result.Status, "%v", result)
-}
-
-func TestOneMemberCannotForgeAnOutcome(t *testing.T) {
-	for _, forged := range []cairnv1.Status{cairnv1.Status_STATUS_SENT, cairnv1.Status_STATUS_CREDITED, cairnv1.Status_STATUS_REFUNDED} {
-		f := newForwardingFixture(4)
-		answers := []submitAnswer{{result: &cairnv1.SubmitResult{Status: forged}}, newRefusal(cairnv1.ErrorReason_ERROR_REASON_EXPIRED)}
-		f.addMembers(t, &submitStub{stubNode: stubNode{fixture: f}, answers: answers})
-		_, service := f.startForwarder(t, forwarderSigner)
-		require.Equal(t, cairnv1.ErrorReason_ERROR_REASON_EXPIRED, submitTransfer(t, service).Error.GetReason())
-	}
-}
-
 // epochStub adds the change that follows the genesis committee to another stub.
 type epochStub struct {
 	cairnv1.CairnServiceHandler
@@ -55,24 +36,6 @@ type epochStub struct {
 func (n epochStub) ListEpochChanges(_ context.Context, request *cairnv1.ListEpochChangesRequest) (*cairnv1.ListEpochChangesResponse, error) {
 	changes := []*cairnv1.EpochChange{{Proof: codec.Encode(n.change)}}
 	return &cairnv1.ListEpochChangesResponse{Changes: changes[request.AfterEpoch:]}, nil
-}
-
-func TestForwarderWithoutReplicasCountsTheCurrentCommittee(t *testing.T) {
-	f := newForwardingFixture(3)
-	grown := protocoltest.NewCommittee(4, 1)
-	_, change := f.committee.ProposeSuccessor()
-	change.Record.Members = grown.Record.Members
-	change.GovernanceSignatures = f.committee.ApproveDigest(change.Record.ComputeDigest(f.committee.Network.ID))
-	stub := epochStub{
-		&submitStub{stubNode: stubNode{fixture: f}, answers: []submitAnswer{newRefusal(cairnv1.ErrorReason_ERROR_REASON_EXPIRED), sentAnswer}},
-		f.committee.CertifyChange(change, protocol.ResultApplied),
-	}
-	f.addMembers(t, stub)
-	f.addNode(t, nodepool.Node{Key: grown.Members[3].PublicKey()}, stub)
-	server, service := f.startForwarder(t, forwarderSigner)
-	server.pool.ListEndpoints()[3].MarkFailed() // So a genesis member answers first.
-	result := submitTransfer(t, service)
-	require.Equal(t, cairnv1.Status_STATUS_SENT, result.Status, "%v", result)
 }
 
 // lookupStub answers its first lookup falsely, on whichever node that arrives.
@@ -88,21 +51,6 @@ func (n *lookupStub) FindBlock(context.Context, *cairnv1.FindBlockRequest) (*cai
 		return &cairnv1.FindBlockResponse{Proof: n.proof}, nil
 	}
 	return &cairnv1.FindBlockResponse{Proof: n.falseProof}, n.falseErr
-}
-
-func (n *lookupStub) GetChain(_ context.Context, request *cairnv1.GetChainRequest) (*cairnv1.GetChainResponse, error) {
-	if n.hasAnswered.Swap(true) {
-		return &cairnv1.GetChainResponse{Position: &cairnv1.Position{BatchHeight: request.Options.MinBatchHeight}, Chain: &cairnv1.Chain{}}, nil
-	}
-	return nil, newStatus(cairnv1.ErrorReason_ERROR_REASON_UNKNOWN_CHAIN)
-}
-
-func (n *lookupStub) WaitCredits(context.Context, *cairnv1.WaitCreditsRequest) (*cairnv1.WaitCreditsResponse, error) {
-	result := &cairnv1.CreditResult{Status: cairnv1.Status_STATUS_CREDITED}
-	if !n.hasAnswered.Swap(true) {
-		result = &cairnv1.CreditResult{Error: cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_FOUND, "has not been sent")}
-	}
-	return &cairnv1.WaitCreditsResponse{Results: []*cairnv1.CreditResult{result}}, nil
 }
 
 // certifyOperations returns the batch at height, one second after the previous one, in which the payer executes operations.
@@ -130,7 +78,7 @@ func TestOneMemberCannotDenyABlock(t *testing.T) {
 			f := newForwardingFixture(4)
 			stub.fixture, stub.proof = f, proof
 			f.addMembers(t, stub)
-			_, service := f.startForwarder(t, forwarderSigner)
+			_, service := f.startRestoringHost(t)
 			_, err := service.GetPayment(t.Context(), &cairnv1.GetPaymentRequest{Sender: new(uint64(payerID)), Id: operation.ID.String()})
 			require.NoError(t, err)
 
@@ -140,24 +88,6 @@ func TestOneMemberCannotDenyABlock(t *testing.T) {
 			require.Equal(t, proof, response.Proof)
 		})
 	}
-}
-
-func TestOneMemberCannotDenyAChainOrACredit(t *testing.T) {
-	f := newForwardingFixture(4)
-	stub, id := &lookupStub{stubNode: stubNode{fixture: f}}, newTransfer(time.Now(), 1).ID
-	f.addMembers(t, stub)
-	_, service := f.startForwarder(t, forwarderSigner)
-	_, err := service.GetChain(t.Context(), &cairnv1.GetChainRequest{})
-	require.NoError(t, err)
-
-	stub.hasAnswered.Store(false)
-	response, err := service.WaitCredits(t.Context(), &cairnv1.WaitCreditsRequest{Queries: []*cairnv1.CreditQuery{{OperationId: id[:]}}})
-	require.NoError(t, err)
-	require.Equal(t, cairnv1.Status_STATUS_CREDITED, response.Results[0].Status)
-
-	// Every member agrees that there is no block.
-	_, err = service.GetPayment(t.Context(), &cairnv1.GetPaymentRequest{Id: id.String()})
-	requireReason(t, cairnv1.ErrorReason_ERROR_REASON_NOT_FOUND, err)
 }
 
 // archiveStub gives one answer to every search, and holds batches from first on.
@@ -189,18 +119,18 @@ func (n archiveStub) StreamBatches(_ context.Context, request *cairnv1.StreamBat
 }
 
 func TestArchiveMustProveAnExpiry(t *testing.T) {
-	const expired, unavailable = cairnv1.ErrorReason_ERROR_REASON_EXPIRED, cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE
+	const expired, notReady = cairnv1.ErrorReason_ERROR_REASON_EXPIRED, cairnv1.ErrorReason_ERROR_REASON_NOT_READY
 	operation := newTransfer(protocoltest.GenesisTime.Add(70*time.Second).Time(), 1) // It can execute in batches 10 to 130.
 	for name, test := range map[string]struct {
 		first, last, executed, omitted uint64
 		expected                       cairnv1.ErrorReason
 	}{
 		"not executed":                {first: 9, last: 131, expected: expired},
-		"executed in the first batch": {last: 140, executed: 10, expected: unavailable},
-		"executed in the last batch":  {last: 140, executed: 130, expected: unavailable},
-		"a batch is omitted":          {last: 140, omitted: 70, expected: unavailable},
-		"the start is withheld":       {first: 11, last: 140, expected: unavailable},
-		"the end is withheld":         {last: 130, expected: unavailable},
+		"executed in the first batch": {last: 140, executed: 10, expected: notReady},
+		"executed in the last batch":  {last: 140, executed: 130, expected: notReady},
+		"a batch is omitted":          {last: 140, omitted: 70, expected: notReady},
+		"the start is withheld":       {first: 11, last: 140, expected: notReady},
+		"the end is withheld":         {last: 130, expected: notReady},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newForwardingFixture(1)
@@ -218,7 +148,7 @@ func TestArchiveMustProveAnExpiry(t *testing.T) {
 			}
 			f.addMembers(t, archiveStub{stubNode: archive.stubNode, err: newStatus(cairnv1.ErrorReason_ERROR_REASON_PRUNED)})
 			f.addNode(t, nodepool.Node{Key: protocoltest.DeriveKey(1), Archive: true}, archive)
-			_, service := f.startForwarder(t, forwarderSigner)
+			_, service := f.startRestoringHost(t)
 			_, err := service.GetPayment(t.Context(), &cairnv1.GetPaymentRequest{Sender: new(uint64(payerID)), Id: operation.ID.String()})
 			requireReason(t, test.expected, err)
 		})
@@ -237,32 +167,61 @@ func TestBlockFromBeforeTheTrustRootIsVerified(t *testing.T) {
 		f.committee, f.trustRoot = successor, &successor.Record
 		f.addMembers(t, archiveStub{stubNode: stubNode{fixture: f}, err: newStatus(cairnv1.ErrorReason_ERROR_REASON_PRUNED)})
 		f.addNode(t, nodepool.Node{Key: protocoltest.DeriveKey(1), Archive: true}, epochStub{archiveStub{stubNode: stubNode{fixture: f}, proof: codec.Encode(proof)}, change})
-		_, service := f.startForwarder(t, forwarderSigner)
+		_, service := f.startRestoringHost(t)
 		_, err := service.GetPayment(t.Context(), &cairnv1.GetPaymentRequest{Sender: new(uint64(payerID)), Id: operation.ID.String()})
 		require.Equal(t, isForged, err != nil, "%v", err)
 	}
 }
 
-// creditForgingStub reports a refunded payment as credited in its first answer.
-type creditForgingStub struct{ lookupStub }
-
-func (n *creditForgingStub) WaitCredits(context.Context, *cairnv1.WaitCreditsRequest) (*cairnv1.WaitCreditsResponse, error) {
-	result := &cairnv1.CreditResult{Status: cairnv1.Status_STATUS_CREDITED}
-	if n.hasAnswered.Swap(true) {
-		result.Status = cairnv1.Status_STATUS_REFUNDED
+func TestDenialOfEveryMemberIsNotPassedOn(t *testing.T) {
+	id := newTransfer(time.Now(), 1).ID
+	for name, denial := range map[string]error{
+		"no block":      nil,
+		"expiry":        newStatus(cairnv1.ErrorReason_ERROR_REASON_EXPIRED),
+		"unknown chain": newStatus(cairnv1.ErrorReason_ERROR_REASON_UNKNOWN_CHAIN),
+		"pruned":        newStatus(cairnv1.ErrorReason_ERROR_REASON_PRUNED),
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newForwardingFixture(4)
+			f.addMembers(t, archiveStub{stubNode: stubNode{fixture: f}, err: denial})
+			_, service := f.startRestoringHost(t)
+			_, err := service.GetPayment(t.Context(), &cairnv1.GetPaymentRequest{Sender: new(uint64(payerID)), Id: id.String()})
+			requireOtherNodes(t, cairnv1.ErrorReason_ERROR_REASON_NOT_READY, err)
+		})
 	}
-	return &cairnv1.WaitCreditsResponse{Results: []*cairnv1.CreditResult{result}}, nil
 }
 
-func TestOneMemberCannotForgeACredit(t *testing.T) {
-	f := newForwardingFixture(4)
-	node := &creditForgingStub{}
-	node.fixture = f
-	f.addMembers(t, node)
-	_, service := f.startForwarder(t, forwarderSigner)
-	query := apiconv.BuildCreditQuery(newTransfer(time.Now(), 1), 0, 0)
-	response, err := service.WaitCredits(t.Context(), &cairnv1.WaitCreditsRequest{Queries: []*cairnv1.CreditQuery{query}})
-	require.NoError(t, err)
-	require.True(t, node.hasAnswered.Load())
-	require.NotEqual(t, cairnv1.Status_STATUS_CREDITED, response.Results[0].Status)
+// blockStub answers GetBlock and FindBlock with one proof.
+type blockStub struct{ archiveStub }
+
+func (n blockStub) GetBlock(context.Context, *cairnv1.GetBlockRequest) (*cairnv1.GetBlockResponse, error) {
+	return &cairnv1.GetBlockResponse{Proof: n.proof}, nil
+}
+
+func TestProvenAnswerRaisesTheFloor(t *testing.T) {
+	const height = 3
+	f, operation := newForwardingFixture(4), newTransfer(time.Now(), 1)
+	stub := blockStub{archiveStub{stubNode: stubNode{fixture: f}}}
+	for index := range uint64(height) {
+		stub.batches = append(stub.batches, certifyOperations(f.committee, index+1, operation))
+	}
+	stub.proof = codec.Encode(stub.batches[height-1].ProveBlock(0))
+	f.addMembers(t, stub)
+	for name, callMethod := range map[string]func(context.Context, cairnv1.CairnServiceClient) error{
+		"GetBlock": func(ctx context.Context, service cairnv1.CairnServiceClient) error {
+			return getError(service.GetBlock(ctx, &cairnv1.GetBlockRequest{Chain: uint64(payerID), Height: 1, BatchHeight: height}))
+		},
+		"FindBlock": func(ctx context.Context, service cairnv1.CairnServiceClient) error {
+			return getError(service.FindBlock(ctx, &cairnv1.FindBlockRequest{Chain: new(uint64(payerID)), OperationId: operation.ID[:]}))
+		},
+		"StreamBatches": func(ctx context.Context, service cairnv1.CairnServiceClient) error {
+			return receiveAll(service.StreamBatches(ctx, &cairnv1.StreamBatchesRequest{AfterBatchHeight: height - 1, LastBatchHeight: height}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			server, service := f.startRestoringHost(t)
+			require.NoError(t, callMethod(t.Context(), service))
+			require.EqualValues(t, height, server.partitions[0].floor.acknowledged.Load())
+		})
+	}
 }
