@@ -84,9 +84,10 @@ linters:
             - pkg: net
               desc: version 4's libraries do no I/O
         operator-formats:
-          files: ["**/internal/{clientlib/apitls,lab/fault,lab/loadhistory,node/access,node/admin,node/budget,node/config,node/health,node/trace,ops/netdir,ops/table}/*.go", "!$test"]
+          files: ["**/internal/{clientlib/apitls,lab/fault,lab/loadhistory,node/access,node/admin,node/budget,node/config,node/health,node/resources,node/trace,ops/netdir,ops/table}/*.go", "!$test"]
           list-mode: lax
           allow:
+            - github.com/corvane-pay/cairn/internal/lab/cputime$
             - github.com/corvane-pay/cairn/internal/node/health$
             - github.com/corvane-pay/cairn/proto/cairn/v1$
             - github.com/corvane-pay/cairn/internal/node/access$
@@ -211,6 +212,7 @@ linters:
           files: ["**/internal/{node,node/host,ops/offline}/*.go", "!$test"]
           list-mode: lax
           allow:
+            - github.com/corvane-pay/cairn/internal/node/resources$
             - github.com/corvane-pay/cairn/internal/replica/timing$
             - github.com/corvane-pay/cairn/internal/node/health$
             - github.com/corvane-pay/cairn/internal/ops/maintenance$
@@ -272,7 +274,7 @@ linters:
             - pkg: github.com/corvane-pay/cairn
               desc: the audit shares no execution code with the node
         tools:
-          files: ["**/internal/{lab/bench,lab/demo,lab/loadgen,lab/localnet,lab/sim,lab/testnet,lab/voterbench,ops/deploy,ops/doctor}/*.go", "!$test"]
+          files: ["**/internal/{lab/bench,lab/breakdown,lab/demo,lab/loadgen,lab/localnet,lab/sim,lab/testnet,lab/voterbench,ops/deploy,ops/doctor}/*.go", "!$test"]
           deny:
             - pkg: github.com/corvane-pay/cairn/internal/ops/cli
             - pkg: github.com/corvane-pay/cairn/test
@@ -303,7 +305,7 @@ linters:
             - "!**/internal/{protocol,protocol/accumulator,protocol/merkle,protocol/protocoltest,protocol/v4,replica/timing}/*.go"
             - "!**/internal/ledger/v4/**/*.go"
             - "!**/internal/{ledger/chain,replica/consensus}/*.go"
-            - "!**/internal/{clientlib/apitls,lab/fault,lab/loadhistory,node/access,node/admin,node/budget,node/config,node/health,node/trace,ops/netdir,ops/table}/*.go"
+            - "!**/internal/{clientlib/apitls,lab/fault,lab/loadhistory,node/access,node/admin,node/budget,node/config,node/health,node/resources,node/trace,ops/netdir,ops/table}/*.go"
             - "!**/internal/{ledger/genesis,node/peer,storage,storage/history,storage/historystore}/*.go"
             - "!**/internal/{ledger,replica/delivery,replica/statesync}/*.go"
             - "!**/internal/{replica,replica/batchlog,replica/catchup,replica/mempool,replica/proposer}/*.go"
@@ -312,7 +314,7 @@ linters:
             - "!**/internal/node/api/*.go"
             - "!**/internal/{node,node/host,ops/offline}/*.go"
             - "!**/internal/ops/audit/*.go"
-            - "!**/internal/{lab/bench,lab/demo,lab/loadgen,lab/localnet,lab/sim,lab/testnet,lab/voterbench,ops/deploy,ops/doctor}/*.go"
+            - "!**/internal/{lab/bench,lab/breakdown,lab/demo,lab/loadgen,lab/localnet,lab/sim,lab/testnet,lab/voterbench,ops/deploy,ops/doctor}/*.go"
             - "!**/internal/{ops/cli,ops/cli/docgen}/*.go"
           deny:
             - pkg: github.com/corvane-pay/cairn
