@@ -82,13 +82,13 @@ func (d *Directory) readLabel(part string) (map[string]string, error) {
 	return fields, nil
 }
 
-// listParts returns, in order, the names of the logs, the store and the history index that exist.
+// listParts returns, in order, the names of the logs, the savepoint directories, the store and the history index that exist.
 func (d *Directory) listParts() ([]string, error) {
 	names, err := listIfExists(d.files, d.path)
 	slices.Sort(names)
 	return slices.DeleteFunc(names, func(name string) bool {
 		_, isLog := parseLogName(name)
-		return !isLog && name != storeName && name != historyIndexName
+		return !isLog && !isSavepointsName(name) && name != storeName && name != historyIndexName
 	}), err
 }
 

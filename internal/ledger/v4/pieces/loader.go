@@ -1,0 +1,152 @@
+package pieces
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/corvane-pay/cairn/internal/ledger/v4/manifest"
+	"github.com/corvane-pay/cairn/internal/ledger/v4/rows"
+	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
+)
+
+// Visitor receives each verified snapshot that has an extension or an unfinished record, one at a time.
+// It may retain only the extension, and must not call the Loader.
+type Visitor func(slot rows.Slot, snapshot *v4.Snapshot)
+
+// Loader builds the rows and the manifest of a partition from pieces, which may come from any source and in any
+// order. It is safe for concurrent use. Its Assembler has the chains that the added pieces did not include whole.
+type Loader struct {
+	*Assembler
+	outline *manifest.Outline
+	tree    *manifest.Loader
+	table   *rows.Loader
+	pieces  []pieceState
+	// addedCount is the number of pieces for which AddPiece has done all of its work.
+	addedCount atomic.Int64
+
+	visitMutex sync.Mutex
+	visit      Visitor
+}
+
+type pieceState struct {
+	mutex   sync.Mutex
+	isAdded bool
+}
+
+// Result is the state that a Loader has built.
+type Result struct {
+	Table *rows.Table
+	Tree  *manifest.Tree
+	// Missing lists, in ascending order, the chains that the caller must refuse. Their rows have only Chain.
+	Missing []MissingChain
+}
+
+// NewLoader returns a Loader for the manifest of outline.
+func NewLoader(outline *manifest.Outline, visit Visitor) *Loader {
+	l := &Loader{
+		outline: outline,
+		tree:    manifest.NewLoader(outline),
+		table:   rows.NewLoader(int(outline.Root.Count)),
+		pieces:  make([]pieceState, len(outline.Pieces)),
+		visit:   visit,
+	}
+	l.Assembler = NewAssembler(func(snapshot *v4.Snapshot) {
+		slot := l.table.ReplaceRow(&snapshot.Row)
+		if snapshot.Extension != nil || len(snapshot.Unfinished) > 0 {
+			l.visitMutex.Lock()
+			defer l.visitMutex.Unlock()
+			l.visit(slot, snapshot)
+		}
+	})
+	return l
+}
+
+// AddPiece verifies that data is the piece with the given index, loads it, and passes it to sink, which may be nil.
+// After an error it has loaded nothing. That is the error of sink, or wraps ErrInvalid.
+//
+// For a piece that has been added, it is AddChains. So to find which chain makes a piece invalid, add a copy of
+// the piece with only entries of KindLeaf, and then the invalid one again.
+func (l *Loader) AddPiece(index int, data []byte, sink Sink) error {
+	if index < 0 || index >= len(l.pieces) {
+		return fmt.Errorf("%w: a manifest of %d pieces has no piece %d", ErrInvalid, len(l.pieces), index)
+	}
+	state := &l.pieces[index]
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	if state.isAdded {
+		return l.AddChains(data, sink)
+	}
+	d := decoderPool.Get().(*decoder)
+	defer decoderPool.Put(d)
+	if err := d.decodeEntries(data); err != nil {
+		return fmt.Errorf("piece %d: %w", index, err)
+	}
+	if err := l.tree.AddPiece(index, d.leaves, &d.update); err != nil {
+		return fmt.Errorf("piece %d: %w: %w", index, ErrInvalid, err)
+	}
+	wholeEntries, wholeRows := selectWholeChains(d)
+	if sink != nil {
+		if err := sink.AddPiece(wholeEntries); err != nil {
+			return err
+		}
+	}
+	firstSlot := rows.Slot(l.outline.Pieces[index].FirstRank)
+	l.table.AddRows(firstSlot, wholeRows)
+	l.visitWholeChains(d, firstSlot)
+	for entryIndex := range d.details {
+		if d.details[entryIndex].kind != KindWhole {
+			l.ExpectChain(d.leaves[entryIndex])
+			_ = l.addEntry(d, entryIndex, sink) // The entry matches its own leaf.
+		}
+	}
+	state.isAdded = true
+	l.addedCount.Add(1)
+	return nil
+}
+
+// selectWholeChains returns the entries and rows of d, with those of KindParted reduced to KindLeaf.
+func selectWholeChains(d *decoder) ([]Entry, []v4.Row) {
+	entries, wholeRows := d.entries, d.rows
+	isCopied := false
+	for index := range d.details {
+		if d.details[index].kind != KindParted {
+			continue
+		}
+		if !isCopied {
+			entries, wholeRows = slices.Clone(entries), slices.Clone(wholeRows)
+			isCopied = true
+		}
+		entries[index].Encoded = AppendLeaf(nil, &d.leaves[index])
+		wholeRows[index] = v4.Row{Chain: d.leaves[index].Chain}
+	}
+	return entries, wholeRows
+}
+
+func (l *Loader) visitWholeChains(d *decoder, firstSlot rows.Slot) {
+	snapshot := new(v4.Snapshot)
+	l.visitMutex.Lock()
+	defer l.visitMutex.Unlock()
+	for index := range d.details {
+		if details := &d.details[index]; details.kind == KindWhole && (details.extension != nil || details.record.Count > 0) {
+			d.fillSnapshot(index, snapshot)
+			l.visit(firstSlot+rows.Slot(index), snapshot)
+		}
+	}
+}
+
+// Finish returns the loaded state, or an error if a piece is missing. It must not run concurrently with another
+// method, and none may be called once it has succeeded.
+func (l *Loader) Finish() (*Result, error) {
+	if addedCount := int(l.addedCount.Load()); addedCount < len(l.pieces) {
+		return nil, fmt.Errorf("%d pieces are loaded, expected %d", addedCount, len(l.pieces))
+	}
+	table, tableErr := l.table.Finish()
+	tree, treeErr := l.tree.Finish()
+	if err := errors.Join(tableErr, treeErr); err != nil {
+		return nil, err
+	}
+	return &Result{Table: table, Tree: tree, Missing: l.ListMissing(manifest.AllChains)}, nil
+}

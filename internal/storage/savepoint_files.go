@@ -1,0 +1,65 @@
+package storage
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// savepointsPrefix and a partition are the name of the part that package savepoint owns.
+const savepointsPrefix = "savepoints-"
+
+func isSavepointsName(name string) bool { return strings.HasPrefix(name, savepointsPrefix) }
+
+// Files is the files of one existing directory, which are named without a path.
+type Files struct {
+	FS   vfs.FS
+	Path string
+}
+
+// PrepareSavepoints creates the directory of the savepoint files of partition if it is missing, and returns it.
+func (d *Directory) PrepareSavepoints(partition protocol.PartitionID) (Files, error) {
+	path, err := d.preparePart(fmt.Sprint(savepointsPrefix, partition))
+	return Files{d.files, path}, err
+}
+
+// GetPath returns the path of the file name.
+func (f Files) GetPath(name string) string { return f.FS.PathJoin(f.Path, name) }
+
+// ListNames returns the names of all files, in any order.
+func (f Files) ListNames() ([]string, error) { return f.FS.List(f.Path) }
+
+// ReadFile returns the content of a file.
+func (f Files) ReadFile(name string) ([]byte, error) { return readFile(f.FS, f.GetPath(name)) }
+
+// WriteFile atomically and durably sets the content of a file. It may modify content. Calls must not be concurrent.
+func (f Files) WriteFile(name string, content []byte) error {
+	return writeFile(f.FS, f.GetPath(name), content)
+}
+
+// CreateDirect creates a file that is only appended to and bypasses the page cache. Only synced data is in the file.
+func (f Files) CreateDirect(name string) (vfs.File, error) {
+	file, err := f.FS.Create(f.GetPath(name), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	return bypassCache(file), nil
+}
+
+// OpenDirect opens a file that is only read with ReadAt and bypasses the page cache.
+func (f Files) OpenDirect(name string) (vfs.File, error) {
+	file, err := f.FS.Open(f.GetPath(name))
+	if err != nil {
+		return nil, err
+	}
+	return bypassCache(file), nil
+}
+
+// RemoveFile removes a file if it exists.
+func (f Files) RemoveFile(name string) error { return f.FS.RemoveAll(f.GetPath(name)) }
+
+// SyncNames makes the earlier creations and removals durable.
+func (f Files) SyncNames() error { return syncDirectory(f.FS, f.Path) }
