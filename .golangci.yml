@@ -83,6 +83,16 @@ linters:
               desc: version 4's libraries do no I/O
             - pkg: net
               desc: version 4's libraries do no I/O
+        savepoints:
+          files: ["**/internal/storage/savepoint/*.go", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/corvane-pay/cairn/internal/protocol
+            - github.com/corvane-pay/cairn/internal/ledger/v4/manifest$
+            - github.com/corvane-pay/cairn/internal/ledger/v4/pieces$
+            - github.com/corvane-pay/cairn/internal/storage$
+          deny:
+            - *other-packages
         operator-formats:
           files: ["**/internal/{clientlib/apitls,lab/fault,lab/loadhistory,node/access,node/admin,node/budget,node/config,node/health,node/resources,node/trace,ops/netdir,ops/table}/*.go", "!$test"]
           list-mode: lax
@@ -304,6 +314,7 @@ linters:
             - "!**/internal/{async,cpucache,hostdial,lab/cputime,multihash,node/clock,node/eventloop,node/hugepage,protocol/codec,ring,version}/*.go"
             - "!**/internal/{protocol,protocol/accumulator,protocol/merkle,protocol/protocoltest,protocol/v4,replica/timing}/*.go"
             - "!**/internal/ledger/v4/**/*.go"
+            - "!**/internal/storage/savepoint/*.go"
             - "!**/internal/{ledger/chain,replica/consensus}/*.go"
             - "!**/internal/{clientlib/apitls,lab/fault,lab/loadhistory,node/access,node/admin,node/budget,node/config,node/health,node/resources,node/trace,ops/netdir,ops/table}/*.go"
             - "!**/internal/{ledger/genesis,node/peer,storage,storage/history,storage/historystore}/*.go"

@@ -46,7 +46,7 @@ func newUnsavedCursor(unsaved []Unsaved, chains manifest.Range) *cursor {
 	c := &cursor{chains: chains, position: -1}
 	start, _ := findUnsaved(unsaved, chains.First)
 	for index := start; index < len(unsaved) && unsaved[index].Chain <= chains.Last; index++ {
-		c.leaves = unsaved[index].Leaf.AppendTo(c.leaves)
+		c.leaves = unsaved[index].AppendTo(c.leaves)
 	}
 	c.rest = encodeLeafEntries(c.leaves)
 	return c
