@@ -33,7 +33,7 @@ in a committee that had grown to seven.
 **No fix is possible** if no later member reaches the founder during the wait. Every input then equals that of a sole member after a
 power loss, which must resume, and any longer wait can be outlasted. The second history ends when a later member connects.
 A committee of four or more does not accept unknown keys, so a quorum of it on images with old nodes files is not covered.
-`TestKnownBugIsolatedFounderOnAMachineImageCertifiesASecondHistory` shows the case of the sole member.
+`TestSoleFounderCannotDetectAMachineImageWhileIsolated` shows the case of the sole member.
 
 So `cairn genesis` now needs four validators (`TestGenesisNeedsFourValidators`). The case remains, as a limit of the guarantees, for a network that an earlier release
 created with one member, or that governance has reduced to one with `--reduce-fault-tolerance`. The script that showed it on real processes began with such a genesis, and is removed.

@@ -37,6 +37,12 @@ type Sender interface {
 	CheckQuota(operation *protocol.Operation, header *protocol.Header) error
 }
 
+// SelfRoutingSender is a Sender of versions 1 to 3. There, a relay's payment via itself is a message to itself, which a later block forwards.
+type SelfRoutingSender interface {
+	// ListSelfRoutedRecipients returns the final recipients of those payments that the chain has sent and not yet forwarded.
+	ListSelfRoutedRecipients() (map[protocol.ChainID]bool, error)
+}
+
 // AppendRecipients appends the recipient of each message that operation makes sender send.
 func AppendRecipients(recipients []protocol.ChainID, operation *protocol.Operation, sender Account) []protocol.ChainID {
 	switch operation.Kind {

@@ -38,6 +38,25 @@ func (a account) CheckQuota(operation *protocol.Operation, header *protocol.Head
 	}
 }
 
+// ListSelfRoutedRecipients implements engine.SelfRoutingSender.
+func (a account) ListSelfRoutedRecipients() (map[protocol.ChainID]bool, error) {
+	channel, err := a.ReadChannel(a.ID())
+	if err != nil || channel.Received == channel.Sent {
+		return nil, err
+	}
+	recipients := map[protocol.ChainID]bool{}
+	err = a.IterateOutbox(a.ID(), channel.Received+1, func(entry *protocol.OutboxEntry) bool {
+		if entry.Message.Recipient != a.ID() {
+			return false
+		}
+		if entry.Message.HasFinalRecipient {
+			recipients[entry.Message.FinalRecipient] = true
+		}
+		return true
+	})
+	return recipients, err
+}
+
 // ReadSender implements engine.Admission.
 func (x *Executor) ReadSender(id protocol.ChainID) (engine.Sender, error) {
 	version, err := x.ReadChainOrPlaceholder(id)

@@ -344,8 +344,8 @@ func TestRollbackIsRememberedAcrossRestarts(t *testing.T) {
 	}
 }
 
-// This test passes while its bug shows. See journal/bug-rolled-back-founder-forks.md.
-func TestKnownBugIsolatedFounderOnAMachineImageCertifiesASecondHistory(t *testing.T) {
+// This limit of the guarantees is why a genesis needs four members. See journal/bug-rolled-back-founder-forks.md.
+func TestSoleFounderCannotDetectAMachineImageWhileIsolated(t *testing.T) {
 	t.Parallel()
 	c := launchCluster(t, 1, 1, 1)
 	founder, successor := c.nodes[0], c.nodes[1]

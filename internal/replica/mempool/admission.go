@@ -58,6 +58,7 @@ func (p *Pool) admitOperation(operation *protocol.Operation, from *source, waite
 		return result, true
 	}
 	offered := &entry{Request: request, source: from, waiters: waiters, arrivalTime: p.config.Now(), isExcess: isExcess}
+	offered.isOfSelfRoutingRelay = isSelfRoutingRelay(sender)
 	if err := p.checkAdmission(offered, sender, pending); err != nil {
 		return Result{Err: err}, true
 	}

@@ -43,6 +43,7 @@ func (p *Pool) Sweep(maxCount int, progressTime time.Time, censorshipTimeout tim
 	now := p.config.Now()
 	var overdue []*entry
 	p.blockedCount = 0
+	order := relayOrder{ledger: p.ledger}
 	for _, waiting := range p.listVerified() {
 		switch isOverdue := now.Sub(waiting.checkTime) >= p.config.SweepInterval; {
 		case isOverdue && p.finishIfDecided(waiting):
@@ -51,8 +52,8 @@ func (p *Pool) Sweep(maxCount int, progressTime time.Time, censorshipTimeout tim
 			if isOverdue && !p.config.IsChainConfirmedBlocked(waiting.Operation.Chain) {
 				overdue = append(overdue, waiting)
 			}
-		case (isOverdue || waiting.isExcess) && p.isBackpressured(waiting.Operation):
-			// The leader drops it until the backlog shrinks. A later sweep then forwards it as lost.
+		case (isOverdue || waiting.isExcess) && p.isBackpressured(waiting.Operation), order.mustWait(waiting):
+			// The leader drops or defers it until the backlog shrinks. A later sweep then forwards it as lost.
 			p.blockedCount++
 			waiting.backpressureTime = now
 		case isOverdue:

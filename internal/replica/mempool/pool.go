@@ -61,6 +61,8 @@ type entry struct {
 	backpressureTime time.Time
 	// isExcess is set if the chain had its share of operations in the pool when the entry arrived.
 	isExcess, isFinished bool
+	// isOfSelfRoutingRelay subjects the entry to relayOrder.
+	isOfSelfRoutingRelay bool
 }
 
 type resultWaiter struct {
@@ -136,18 +138,22 @@ func (p *Pool) IsSignatureVerified(check protocol.SignatureCheck) bool {
 func (p *Pool) SelectRequests(maxCount, maxMessages int, skip func(protocol.ChainID) bool) []engine.Request {
 	requests := make([]engine.Request, 0, min(maxCount, len(p.verified)))
 	messageCount, deferredChains := 0, map[protocol.ChainID]bool{}
+	order := relayOrder{ledger: p.ledger}
 	for _, waiting := range p.listVerified() {
 		switch id := waiting.Operation.Chain; {
 		case len(requests) == maxCount:
 			return requests
-		case deferredChains[id] || skip(id):
+		case deferredChains[id] || skip(id) || order.mustWait(waiting):
+			continue
 		case waiting.messageCount <= 1:
-			requests = append(requests, waiting.Request)
 		case messageCount > 0 && messageCount+waiting.messageCount > maxMessages:
 			deferredChains[id] = true
+			continue
 		default:
-			requests, messageCount = append(requests, waiting.Request), messageCount+waiting.messageCount
+			messageCount += waiting.messageCount
 		}
+		requests = append(requests, waiting.Request)
+		order.recordSelection(waiting)
 	}
 	return requests
 }

@@ -1,0 +1,32 @@
+package clientapi
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/lab/fault"
+)
+
+func TestRelaysDirectPaymentDoesNotOvertakeItsPaymentViaItself(t *testing.T) {
+	n := startNetwork(t, nil)
+	n.setFaults(n.ListNodes(), fault.Settings{HoldDelivery: true})
+	viaItself := client.NewTransfer(relayChain, client.Leg{Recipient: 2, Amount: 1, HasVia: true, Via: relayChain})
+	n.requireStatus(client.StatusSent, viaItself)
+	direct := n.signOperation(client.NewTransfer(relayChain, client.Leg{Recipient: 2, Amount: 2}))
+	completed := make(chan error, 1)
+	n.client.SubmitAsync(n.ctx, direct, client.SubmitOptions{Wait: client.WaitCredited}, func(_ client.Result, err error) { completed <- err })
+	// Payments to other recipients do not wait. Their batches could have held the direct payment.
+	for range 3 {
+		n.requireStatus(client.StatusSent, client.NewTransfer(relayChain, client.Leg{Recipient: 4, Amount: 1}))
+	}
+	n.setFaults(n.ListNodes(), fault.Settings{})
+	require.NoError(t, <-completed)
+	n.requireStatus(client.StatusCredited, viaItself)
+
+	n.waitUntilDrained()
+	stdout, stderr, exitCode := n.runCommand("statement 2")
+	require.Zero(t, exitCode, stderr)
+	require.Regexp(t, "(?s)"+viaItself.ID.String()+".*"+direct.ID.String(), stdout)
+}
