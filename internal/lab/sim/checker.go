@@ -35,6 +35,9 @@ type checker struct {
 	// unavailableAtSigning holds the chains that were not running when a digest was signed.
 	unavailableAtSigning map[protocol.Signature][]protocol.ChainID
 
+	// statement, unless it is nil, has removed batches from the history.
+	statement *protocol.ResumeStatement
+
 	readHeights map[readKey]protocol.BlockHeight
 	reads       []chainRead
 	answers     []answer
@@ -110,6 +113,9 @@ func (c *checker) observeProposal(message envelope) error {
 }
 
 func (c *checker) observeCertified(header *protocol.Header) {
+	if c.statement != nil && c.statement.ExcludesBatch(protocol.NewKnownBatch(header)) {
+		return
+	}
 	key, hash := batchKey{header.Partition, header.Height}, header.ComputeHash()
 	if earlier, found := c.certified[key]; found && earlier != hash {
 		c.reportViolation("fork: batch %d of partition %d is certified as %s and %s", key.height, key.partition, earlier, hash)
@@ -127,6 +133,22 @@ func (c *checker) observeSignature(p *process, digest protocol.Hash) {
 }
 
 func (c *checker) forgetLocks(n *node) { delete(c.locks, n) }
+
+// discardBatches forgets the batches and votes after the cut of statement. Only the first keptAnswerCount answers must still hold.
+func (c *checker) discardBatches(statement *protocol.ResumeStatement, keptAnswerCount int) {
+	isDiscarded := func(partition protocol.PartitionID, height protocol.BatchHeight) bool {
+		named, _ := statement.FindBatch(partition)
+		return height > named.Height
+	}
+	maps.DeleteFunc(c.certified, func(key batchKey, _ protocol.Hash) bool { return isDiscarded(key.partition, key.height) })
+	maps.DeleteFunc(c.votes, func(key voteKey, _ *vote) bool { return isDiscarded(key.partition, key.height) })
+	for _, named := range statement.Batches {
+		c.tips[named.Partition] = min(c.tips[named.Partition], named.Height)
+	}
+	clear(c.locks)
+	clear(c.readHeights)
+	c.statement, c.reads, c.answers = statement, nil, c.answers[:keptAnswerCount]
+}
 
 func (c *checker) observeVote(message envelope) error {
 	cast, err := codec.Decode[vote](message.payload[wireHeaderBytes:])
@@ -165,7 +187,7 @@ func (c *checker) checkLockingRule(key voteKey, cast *vote) error {
 	for round := lock.round; round < cast.round; round++ {
 		voteCount := 0
 		for _, member := range committee.Members {
-			voter := c.simulation.nodesByKey[member.Key]
+			voter := c.simulation.findNode(member.Key, key.partition)
 			prepared := c.votes[voteKey{voter, key.partition, key.height, round, protocol.PhasePrepare}]
 			if !voter.isHonest() || prepared != nil && prepared.headerHash == cast.headerHash {
 				voteCount++

@@ -121,7 +121,11 @@ func (s *simulation) injectMassWipe(*node) bool {
 		quorum = min(s.proposedEpoch.Quorum(), s.epochs[s.proposedEpoch.Epoch-1].Quorum())
 	}
 	for _, index := range s.random.Perm(len(committee.Members))[:quorum-1] {
-		s.wipeNode(s.nodesByKey[committee.Members[index].Key])
+		for _, n := range s.nodes {
+			if n.Key == committee.Members[index].Key {
+				s.wipeNode(n)
+			}
+		}
 	}
 	return true
 }

@@ -28,7 +28,7 @@ const maxLongDelay = 2 * time.Second
 func (p *process) ListPeers() []peer.Info {
 	peers := make([]peer.Info, 0, len(p.simulation.nodes))
 	for _, n := range p.simulation.nodes {
-		if n != p.node {
+		if n.Key != p.node.Key && n == p.simulation.nodesByKey[n.Key] {
 			peers = append(peers, n.Info)
 		}
 	}
@@ -49,7 +49,7 @@ func (p *process) getRoundTrip(protocol.PublicKey) time.Duration {
 func (p *process) Send(to protocol.PublicKey, partition protocol.PartitionID, lane peer.Lane, payload []byte) {
 	s := p.simulation
 	p.recordOwnSavepoint(partition)
-	message := envelope{p.node, s.nodesByKey[to], partition, lane, payload}
+	message := envelope{p.node, s.findNode(to, partition), partition, lane, payload}
 	switch {
 	case message.to == nil || s.interceptSend != nil && s.interceptSend(message):
 	case message.to == p.node:

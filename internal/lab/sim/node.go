@@ -31,9 +31,12 @@ var writeBufferSizes = [...]int{storage.DefaultOptions().WriteBufferBytes, 2 << 
 
 var errResourceShortage = errors.New("the node is short of disk or memory")
 
-// node is a validator or an archive: what outlives a process.
+// node is one machine of a validator or an archive: what outlives a process.
 type node struct {
 	peer.Info
+	// partitions is consecutive, and holds those that the node hosts.
+	partitions []protocol.PartitionID
+
 	index     int
 	disk      *disk
 	faults    *fault.Injector
@@ -47,6 +50,8 @@ type node struct {
 	// isCorrupt from a corruption until a wipe. Both count against the fault limit.
 	isRecovering, isCorrupt bool
 	isRetired               bool
+	// submittedStatement, which may be nil, is the resume statement that the operator has given to the node.
+	submittedStatement *protocol.ResumeStatement
 	// resourceShortage is the result of replica.Config.CheckResources.
 	resourceShortage error
 }
@@ -75,13 +80,14 @@ func formatLogDirectory(partition protocol.PartitionID) string {
 	return "/log-" + strconv.Itoa(int(partition))
 }
 
-// process is one incarnation of a node. It hosts every partition.
+// process is one incarnation of a node. stores and replicas follow node.partitions.
 type process struct {
 	simulation *simulation
 	node       *node
 	disk       *disk
 	loop       *eventloop.VirtualLoop
 	verifier   *protocol.Verifier
+	directory  *storage.Directory
 	host       *host.Host
 	stores     []*storage.PartitionStore
 	replicas   []*replica.Replica
@@ -89,16 +95,52 @@ type process struct {
 	unavailableChains map[protocol.ChainID]ledger.ChainState
 	// hadStorageFault reports that the process has a legitimate reason to stop.
 	hadStorageFault bool
+	// savedStatementCount and hasDiscardedState belong to applyStatements.
+	savedStatementCount int
+	hasDiscardedState   bool
 }
 
+// addNode adds the nodes of a validator or an archive, and returns the first.
 func (s *simulation) addNode(name string, isArchive bool) *node {
-	n := &node{
-		Info:  peer.Info{Key: newSigner(name).PublicKey(), Name: name, Archive: isArchive},
-		index: len(s.nodes), faults: fault.NewInjector(s.random.Uint64()), isRecovering: !isArchive,
+	var partitions []protocol.PartitionID
+	for partition := range protocol.PartitionID(s.scenario.partitionCount) {
+		partitions = append(partitions, partition)
 	}
-	n.disk = newDisk(n.faults)
-	s.nodes, s.nodesByKey[n.Key] = append(s.nodes, n), n
-	return n
+	hostedCount, key, firstIndex := len(partitions), newSigner(name).PublicKey(), len(s.nodes)
+	if s.scenario.splitsValidators && !isArchive {
+		hostedCount = 1
+	}
+	for hosted := range slices.Chunk(partitions, hostedCount) {
+		n := &node{
+			Info: peer.Info{Key: key, Name: name, Archive: isArchive}, partitions: hosted,
+			index: len(s.nodes), faults: fault.NewInjector(s.random.Uint64()), isRecovering: !isArchive,
+		}
+		n.disk = newDisk(n.faults)
+		s.nodes = append(s.nodes, n)
+	}
+	s.nodesByKey[key] = s.nodes[firstIndex]
+	return s.nodes[firstIndex]
+}
+
+// findNode returns the node of key that hosts partition, or nil if key is unknown.
+func (s *simulation) findNode(key protocol.PublicKey, partition protocol.PartitionID) *node {
+	first := s.nodesByKey[key]
+	if first == nil || len(first.partitions) == s.scenario.partitionCount || int(partition) >= s.scenario.partitionCount {
+		return first
+	}
+	return s.nodes[first.index+int(partition)]
+}
+
+func (n *node) hostsPartition(partition protocol.PartitionID) bool {
+	return slices.Contains(n.partitions, partition)
+}
+
+func (p *process) getReplica(partition protocol.PartitionID) *replica.Replica {
+	return p.replicas[partition-p.node.partitions[0]]
+}
+
+func (p *process) listSavepoints(partition protocol.PartitionID) []*storage.Savepoint {
+	return p.stores[partition-p.node.partitions[0]].ListSavepoints()
 }
 
 // startNode starts a node that is down. An operator repairs storage before a start.
@@ -137,17 +179,13 @@ func (p *process) openReplicas(d *disk) (err error) {
 		return err
 	}
 	options := storage.Options{SegmentBytes: logSegmentBytes, WriteBufferBytes: writeBufferSizes[n.index%len(writeBufferSizes)], StoreEngine: d.engine}
-	directory, err := storage.OpenDirectory(d.files, "/", storage.Identity{Network: s.network.ID, Archive: n.Archive}, options, n.faults, s.logger)
+	p.directory, err = storage.OpenDirectory(d.files, "/", storage.Identity{Network: s.network.ID, Archive: n.Archive}, options, n.faults, s.logger)
 	if err != nil {
 		return err
 	}
-	var partitions []protocol.PartitionID
-	for partition := range protocol.PartitionID(s.genesis.PartitionCount) {
-		partitions = append(partitions, partition)
-	}
-	restoreSlots := 1 + n.index%2*len(partitions) // Every other node restores all its partitions at once.
+	restoreSlots := 1 + n.index%2*len(n.partitions) // Every other node restores all its partitions at once.
 	p.host, err = host.Open(host.Config{
-		Genesis: s.genesis, Accounts: genesis.IterateSlice(s.accounts), Verifier: p.verifier, Partitions: partitions, Directory: directory,
+		Genesis: s.genesis, Accounts: genesis.IterateSlice(s.accounts), Verifier: p.verifier, Partitions: n.partitions, Directory: p.directory,
 		Sender: p, RestoreBudget: statesync.NewBudget(restoreSlots, 4, 2), Faults: n.faults, ConfigureReplica: p.configureReplica,
 	})
 	if err == nil {
@@ -207,17 +245,17 @@ func (p *process) ObserveChainState(partition protocol.PartitionID, id protocol.
 
 // recordOwnSavepoint notes the latest savepoint of partition before garbage collection can make it the only one.
 func (p *process) recordOwnSavepoint(partition protocol.PartitionID) {
-	if int(partition) >= len(p.stores) {
+	if !p.node.hostsPartition(partition) || len(p.stores) < len(p.node.partitions) {
 		return
 	}
-	if savepoints := p.stores[partition].ListSavepoints(); len(savepoints) > 1 {
+	if savepoints := p.listSavepoints(partition); len(savepoints) > 1 {
 		p.disk.ownSavepointHeights[partition] = savepoints[len(savepoints)-1].Height()
 	}
 }
 
 // recordRestoreGap notes a restore without chain id. It leaves a single savepoint above every one that the node has written itself.
 func (p *process) recordRestoreGap(partition protocol.PartitionID, id protocol.ChainID) {
-	savepoints := p.stores[partition].ListSavepoints()
+	savepoints := p.listSavepoints(partition)
 	if len(savepoints) == 1 && savepoints[0].Height() > p.disk.ownSavepointHeights[partition] && savepoints[0].FindUnsaved(id) != nil {
 		p.disk.restoreGapEnds[id] = savepoints[0].Certificate.Header.ReplayFrom
 	}
@@ -226,7 +264,7 @@ func (p *process) recordRestoreGap(partition protocol.PartitionID, id protocol.C
 // mayRefuseChain reports whether the store has failed, was corrupted, or was restored without chain id.
 // Any other refusal means that the node has lost its own data, which a fetch from peers would hide.
 func (p *process) mayRefuseChain(partition protocol.PartitionID, id protocol.ChainID) bool {
-	savepoints := p.stores[partition].ListSavepoints()
+	savepoints := p.listSavepoints(partition)
 	return p.hadStorageFault || p.node.isCorrupt || slices.ContainsFunc(savepoints[len(savepoints)-1].Unsaved, func(unsaved storage.UnsavedChain) bool {
 		return unsaved.Chain == id && (unsaved.Stored == nil || unsaved.ReplayFrom == 0 || unsaved.ReplayFrom < p.disk.restoreGapEnds[id])
 	})

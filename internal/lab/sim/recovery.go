@@ -92,7 +92,10 @@ func (s *simulation) mustRecover(n *node) bool {
 	return n.process.satisfies(func(archived *replica.Status) bool {
 		next, isNeeded := archived.LastLogHeight+1, false
 		for _, source := range s.listNodes((*node).isHonestAndRunning) {
-			status := source.process.replicas[archived.Partition].Status()
+			if !source.hostsPartition(archived.Partition) {
+				continue
+			}
+			status := source.process.getReplica(archived.Partition).Status()
 			if status.FirstLogHeight <= next && next <= status.LastLogHeight {
 				return true
 			}

@@ -15,6 +15,8 @@ type scenario struct {
 	hasArchive                                     bool
 	options                                        replica.Options
 	leaderTerm                                     time.Duration
+	// splitsValidators gives each validator one node for each partition. It excludes Byzantine members and committee changes.
+	splitsValidators bool
 	// parameters, if not nil, replaces newParameters.
 	parameters *protocol.Parameters
 	// switchesVersion starts the network at protocol version 1, or at 2 with startsAtVersion2.

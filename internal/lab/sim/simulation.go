@@ -45,10 +45,11 @@ type simulation struct {
 	checker   *checker
 	counters  map[string]int
 
-	genesis    *protocol.Genesis
-	network    *protocol.Network
-	accounts   []genesis.Account
-	nodes      []*node
+	genesis  *protocol.Genesis
+	network  *protocol.Network
+	accounts []genesis.Account
+	nodes    []*node
+	// nodesByKey holds the first node of each validator and archive.
 	nodesByKey map[protocol.PublicKey]*node
 	archives   []protocol.PublicKey
 	// epochs holds each committee that an honest node has learned.

@@ -81,8 +81,13 @@ func (s *simulation) submitRandomOperation() {
 	s.submitOperation(s.operations[len(s.operations)-1], func() {})
 }
 
+// drawHost returns an honest, running node of the partition of chain id, or nil.
+func (s *simulation) drawHost(id protocol.ChainID) *node {
+	return s.drawNode(func(n *node) bool { return n.isHonestAndRunning() && n.hostsPartition(s.network.PartitionOf(id)) })
+}
+
 func (s *simulation) submitOperation(operation *protocol.Operation, onCertified func()) {
-	if n := s.drawNode((*node).isHonestAndRunning); n != nil {
+	if n := s.drawHost(operation.Chain); n != nil {
 		s.submitToNode(n, operation, func(err error) {
 			if err == nil {
 				onCertified()
@@ -92,7 +97,7 @@ func (s *simulation) submitOperation(operation *protocol.Operation, onCertified 
 }
 
 func (s *simulation) submitToNode(n *node, operation *protocol.Operation, onResult func(error)) {
-	n.process.replicas[s.network.PartitionOf(operation.Chain)].Submit([]*protocol.Operation{operation}, func(_ int, result replica.Result) {
+	n.process.getReplica(s.network.PartitionOf(operation.Chain)).Submit([]*protocol.Operation{operation}, func(_ int, result replica.Result) {
 		s.checker.observeResult(n, operation, result)
 		onResult(result.Err)
 	})
@@ -130,7 +135,7 @@ func newChainRead(version *chain.Chain) chainRead {
 // readChain calls onAnswer unless n refuses. An unknown chain has height 0.
 func (s *simulation) readChain(n *node, id protocol.ChainID, onAnswer func(chainRead)) {
 	p := n.process
-	hosted := p.replicas[s.network.PartitionOf(id)]
+	hosted := p.getReplica(s.network.PartitionOf(id))
 	if view, ok := hosted.PeekChain(id); ok {
 		s.checker.observeRead(p, &view.Certificate.Header, newChainRead(view.Chain))
 	}
@@ -151,7 +156,9 @@ func (s *simulation) readChain(n *node, id protocol.ChainID, onAnswer func(chain
 
 func (s *simulation) readRandomChain() {
 	if n := s.drawNode((*node).isHonestAndRunning); n != nil {
-		s.readChain(n, s.drawChain(), func(chainRead) {})
+		if id := s.drawChain(); n.hostsPartition(s.network.PartitionOf(id)) {
+			s.readChain(n, id, func(chainRead) {})
+		}
 	}
 }
 
@@ -168,8 +175,14 @@ func (f *finalState) isSettled() bool { return f != nil && f.missingCount == 0 }
 func (s *simulation) readFinalState() *finalState {
 	final := &finalState{chains: map[protocol.ChainID]chainRead{}}
 	for _, n := range s.listNodes(s.mustRecover) {
-		final.missingCount += chainCount
-		for id := protocol.ChainID(0); id < chainCount && n.isRunning(); id++ {
+		for id := range protocol.ChainID(chainCount) {
+			if !n.hostsPartition(s.network.PartitionOf(id)) {
+				continue
+			}
+			final.missingCount++
+			if !n.isRunning() {
+				continue
+			}
 			s.readChain(n, id, func(read chainRead) {
 				if other, found := final.chains[id]; read.outboxCount == 0 && (!found || other == read) {
 					final.chains[id] = read

@@ -1,0 +1,195 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica/consensus"
+)
+
+// damage is what happens to the members' nodes of one partition.
+type damage int
+
+const (
+	stayUp damage = iota
+	losePower
+	// loseOneMachine is losePower, after which one node never returns.
+	loseOneMachine
+	// wipeMostMembers leaves the members that are outside a quorum, and one more.
+	wipeMostMembers
+	wipeEveryMember
+	// rollBackData keeps the progress records, and rollBackMachines does not.
+	rollBackData
+	rollBackMachines
+)
+
+type disaster struct {
+	// damages has one element for each partition. Validators of one node are tested if the two are equal.
+	damages [2]damage
+	// archiveLags stops the archive in each partition for which it is set: at the backups with rollBackMachines, and later otherwise.
+	archiveLags     [2]bool
+	needsGovernance bool
+}
+
+var disasters = map[string]disaster{
+	"power loss":                           {damages: [2]damage{losePower, losePower}, archiveLags: [2]bool{true, false}},
+	"power loss with dead machines":        {damages: [2]damage{loseOneMachine, loseOneMachine}},
+	"mass wipe":                            {damages: [2]damage{wipeMostMembers, wipeMostMembers}},
+	"mass wipe of one partition":           {damages: [2]damage{wipeMostMembers, stayUp}},
+	"rollback beside a current archive":    {damages: [2]damage{rollBackData, rollBackData}},
+	"rollback and a mass wipe":             {damages: [2]damage{rollBackData, wipeMostMembers}},
+	"rollback beside a lagging archive":    {[2]damage{rollBackData, rollBackData}, [2]bool{true, false}, true},
+	"loss of every disk":                   {[2]damage{wipeEveryMember, wipeEveryMember}, [2]bool{true, false}, true},
+	"loss of one partition":                {[2]damage{wipeEveryMember, stayUp}, [2]bool{true, false}, true},
+	"images beside a current archive":      {[2]damage{rollBackMachines, rollBackMachines}, [2]bool{}, true},
+	"images that only one partition shows": {[2]damage{rollBackMachines, rollBackMachines}, [2]bool{true, false}, true},
+	"images beside a rollback":             {[2]damage{rollBackMachines, rollBackData}, [2]bool{true, true}, true},
+}
+
+type machineImage struct {
+	disk     *disk
+	progress map[protocol.PartitionID]consensus.ProgressRecord
+}
+
+// isArchiveCurrent reports whether the archive has logged every certified or recorded batch of the partitions in which it does not lag.
+func (s *simulation) isArchiveCurrent(lags [2]bool) bool {
+	for _, hosted := range s.nodesByKey[s.archives[0]].process.replicas {
+		status := hosted.Status()
+		height := s.checker.tips[status.Partition]
+		for _, n := range s.nodes {
+			height = max(height, n.progress[status.Partition].Height)
+		}
+		if !lags[status.Partition] && status.LastLogHeight < height {
+			return false
+		}
+	}
+	return true
+}
+
+// damageNodes stops the affected nodes at one instant. Those of each partition start again after a delay, which can exceed every grace period.
+func (s *simulation) damageNodes(chosen disaster, images map[*node]machineImage) {
+	committee, grace := s.getLatestEpoch(), s.scenario.options.Consensus.LongFenceGrace
+	for partition, kind := range chosen.damages {
+		if kind == stayUp || partition > 0 && !s.scenario.splitsValidators {
+			continue
+		}
+		delay := drawElement(s.random, 0, grace, 4*grace)
+		for rank, index := range s.random.Perm(len(committee.Members)) {
+			n := s.findNode(committee.Members[index].Key, protocol.PartitionID(partition))
+			if kind == wipeMostMembers && rank >= committee.Quorum()-1 && s.drawBool(0.5) {
+				continue
+			}
+			s.crashNode(n)
+			switch {
+			case kind == loseOneMachine:
+				n.isRetired = rank == 0
+			case kind == wipeEveryMember || kind == wipeMostMembers && rank < committee.Quorum()-1:
+				n.disk = newDisk(n.faults)
+				s.counters["wipe"]++
+			case kind == rollBackData:
+				n.disk = images[n].disk
+			case kind == rollBackMachines:
+				n.disk, n.progress = images[n].disk, images[n].progress
+			}
+			if kind >= wipeMostMembers {
+				s.checker.forgetLocks(n)
+			}
+			s.scheduler.Schedule(delay+s.drawDuration(grace/2), func() { s.startNode(n) })
+		}
+	}
+	if chosen.needsGovernance {
+		clear(s.checker.readHeights)
+	}
+}
+
+func runDisaster(seed uint64, chosen disaster, splitsValidators bool, trace io.Writer) (*simulation, error) {
+	drawn := drawScenario(rand.New(rand.NewPCG(seed, 1)))
+	drawn.partitionCount, drawn.hasArchive, drawn.splitsValidators = len(chosen.damages), true, splitsValidators
+	s := newSimulation(seed, drawn, trace)
+	if err := s.createNetwork(); err != nil {
+		return s, err
+	}
+	s.waitUntil("launch", s.areNodesReady)
+	s.repeatUntilHealed(maxOperationGap, s.submitRandomOperation)
+	s.repeatUntilHealed(maxReadGap, s.readRandomChain)
+	s.runFor(time.Second)
+	keptAnswerCount := len(s.checker.answers)
+	s.runFor(2 * time.Second)
+
+	var isArchiveCut [2]bool
+	s.interceptSend = func(message envelope) bool { return message.to.Archive && isArchiveCut[message.partition] }
+	for partition, kind := range chosen.damages {
+		isArchiveCut[partition] = chosen.archiveLags[partition] && kind == rollBackMachines
+	}
+	s.runFor(500 * time.Millisecond)
+	images := map[*node]machineImage{}
+	for _, n := range s.nodes {
+		images[n] = machineImage{n.disk.cloneAfterCrash(s.random), maps.Clone(n.progress)}
+	}
+	s.runFor(time.Second + s.drawDuration(time.Second))
+	isArchiveCut = chosen.archiveLags
+	s.runFor(2*time.Second + s.drawDuration(time.Second))
+	if slices.Contains(chosen.damages[:], rollBackData) && !s.scheduler.RunUntil(livenessTimeout, func() bool { return s.isArchiveCurrent(isArchiveCut) }) {
+		s.checker.reportViolation("the archive is never current")
+	}
+	s.damageNodes(chosen, images)
+	s.scheduler.Schedule(s.scenario.maxNetworkDelay, func() { isArchiveCut = [2]bool{} })
+	s.runFor(6 * drawn.options.Consensus.LongFenceGrace)
+	s.healNetwork()
+
+	if chosen.needsGovernance {
+		s.waitUntil("demand for a resume statement", s.needsGovernance)
+		s.runFor(2 * time.Second)
+		statement, err := s.proposeResume()
+		if err != nil {
+			return s, err
+		}
+		s.checker.discardBatches(statement, keptAnswerCount)
+		s.resumeNetwork(statement)
+	}
+	s.requireRecovery()
+	return s, s.checker.violation
+}
+
+func TestDisastersConserveTheSupplyAndNeedGovernanceOnlyAfterALoss(t *testing.T) {
+	t.Parallel()
+	var trace io.Writer
+	if *shouldTrace {
+		trace = os.Stdout
+	}
+	for name, chosen := range disasters {
+		for _, nodeCount := range []int{1, 2} {
+			if nodeCount == 1 && chosen.damages[0] != chosen.damages[1] {
+				continue
+			}
+			t.Run(fmt.Sprintf("%s/%d nodes per validator", name, nodeCount), func(t *testing.T) {
+				t.Parallel()
+				for seed := *firstSeed; seed < *firstSeed+max(*seedCount/12, 1); seed++ {
+					if _, err := runDisaster(seed, chosen, nodeCount > 1, trace); err != nil {
+						t.Errorf("seed %d: %v", seed, err)
+					}
+				}
+			})
+		}
+	}
+}
+
+func TestValidatorsOfSeveralNodesKeepEveryPromise(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/3, 1); seed++ {
+		drawn := drawScenario(rand.New(rand.NewPCG(seed, 1)))
+		drawn.partitionCount, drawn.splitsValidators, drawn.byzantineCount = 2+int(seed%2), true, 0
+		drawn.faults = slices.DeleteFunc(drawn.faults, func(kind faultKind) bool { return kind.name == "committee change" })
+		_, err := newSimulation(seed, drawn, nil).runScenario()
+		require.NoError(t, err, "seed %d", seed)
+	}
+}
