@@ -29,6 +29,7 @@ type replicaSet struct {
 	transport  *peer.Transport
 	partitions map[protocol.PartitionID]hostedPartition
 	limiter    eventloop.Limiter
+	budget     *statesync.Budget
 
 	progressFiles []*progressFile
 }
@@ -57,7 +58,7 @@ func (n *node) openReplicas() (*replicaSet, error) {
 	if err != nil {
 		return nil, err
 	}
-	budget := statesync.NewNodeBudget(statesync.Resources{
+	set.budget = statesync.NewNodeBudget(statesync.Resources{
 		PartitionCount: len(n.partitionIDs), CoreCount: coreCount, MemoryBytes: int64(n.config.MemoryLimit),
 		CountBulkBytes: set.transport.CountBulkBytes, GetSpareCores: n.cpuMeter.getSpareCores,
 	})
@@ -66,7 +67,7 @@ func (n *node) openReplicas() (*replicaSet, error) {
 	}
 	set.Host, err = host.Open(host.Config{
 		Genesis: n.genesis, Accounts: genesis.IterateFile(n.config.AccountsFile), Verifier: n.verifier, Partitions: n.partitionIDs,
-		Directory: directory, Sender: set.transport, Faults: n.faults, RestoreBudget: budget, ForkHeights: n.forkHeights,
+		Directory: directory, Sender: set.transport, Faults: n.faults, RestoreBudget: set.budget, ForkHeights: n.forkHeights,
 		Self:                n.signer.PublicKey(),
 		RecoveryConcurrency: int(n.config.MemoryLimit / memoryPerRecoveryBytes),
 		RemoveForkedHistory: n.removeForkedHistory,

@@ -20,6 +20,8 @@ const (
 	maxFirstScrubDelay = time.Minute
 	// scrubRetryDelay follows a failed pass, and leaves time for the repair of the manifest.
 	scrubRetryDelay = time.Minute
+	// yieldingScrubDivisor slows the scrub of a node that delays a bare quorum. A pause would retain what the scrub reads.
+	yieldingScrubDivisor = 16
 	// setAsidePollInterval is how soon the warning ends after an operator has deleted the files.
 	setAsidePollInterval = 10 * time.Second
 )
@@ -34,6 +36,11 @@ func (n *node) scrubStore(ctx context.Context) error {
 	limiter := rate.NewLimiter(rate.Limit(options.StoreScrubBytesPerSecond), storage.ScrubReadBytes)
 	waitForRead := func(byteCount int) error {
 		n.storeScrub.byteCount.Add(uint64(byteCount))
+		bytesPerSecond := rate.Limit(options.StoreScrubBytesPerSecond)
+		if set.budget.IsDelayingQuorum(n.clock.Now()) {
+			bytesPerSecond /= yieldingScrubDivisor
+		}
+		limiter.SetLimit(bytesPerSecond)
 		return limiter.WaitN(ctx, byteCount)
 	}
 	if set != nil {

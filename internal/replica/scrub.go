@@ -19,6 +19,8 @@ type logScrubber struct {
 	loop    eventloop.Loop
 	options *Options
 	logger  *slog.Logger
+	// mustWait suspends the periodic pass.
+	mustWait func(time.Time) bool
 
 	// passHeight is the next height of the periodic pass, which is over when that is below the log's first.
 	passHeight    protocol.BatchHeight
@@ -30,6 +32,7 @@ func startLogScrubber(config *Config) {
 	// Without a random offset, the logs of all nodes that started together would be read in the same second.
 	offset := time.Duration(config.Rand.Float64() * float64(config.Options.LogScrubInterval))
 	s := &logScrubber{log: config.Log, loop: config.Loop, options: &config.Options, logger: config.Logger, passStartTime: config.Loop.Now().Add(offset)}
+	s.mustWait = config.RestoreBudget.IsDelayingQuorum
 	s.continueScrub()
 }
 
@@ -41,7 +44,7 @@ func (s *logScrubber) continueScrub() {
 	switch unverified := s.log.GetIntegrity().Unverified; {
 	case len(unverified) > 0:
 		s.scrubSegment(unverified[len(unverified)-1].Last, unverifiedRateFactor*s.options.LogScrubBytesPerSecond)
-	case s.passHeight >= first:
+	case s.passHeight >= first && !s.mustWait(s.loop.Now()):
 		s.scrubSegment(s.passHeight, s.options.LogScrubBytesPerSecond)
 	default:
 		s.loop.Schedule(s.options.MaintenanceInterval, s.continueScrub)

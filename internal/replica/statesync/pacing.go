@@ -39,6 +39,8 @@ type servePacer struct {
 	mutex                   sync.Mutex
 	bytesPerSecond          float64
 	batchTime, decreaseTime time.Time
+	// quorumDelayTime is when the node last delayed a batch without spare voters.
+	quorumDelayTime time.Time
 }
 
 // RecordBatch paces the serving of the whole node.
@@ -60,6 +62,18 @@ func (p *servePacer) recordBatch(batch BatchTiming, now time.Time) {
 		rate, p.decreaseTime = max(rate/2, minRate), now
 	}
 	p.bytesPerSecond, p.batchTime = rate, now
+	if !batch.HasSpareVoters && p.hasDelayedBatch(batch) {
+		p.quorumDelayTime = now
+	}
+}
+
+// IsDelayingQuorum reports that the node has lately delayed a batch that needed every voter. Work that can wait should then do so.
+func (b *Budget) IsDelayingQuorum(now time.Time) bool { return b.pacer.isDelayingQuorum(now) }
+
+func (p *servePacer) isDelayingQuorum(now time.Time) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return now.Sub(p.quorumDelayTime).Abs() < votingDuration
 }
 
 func (p *servePacer) computeRateBounds(batch BatchTiming) (minRate, maxRate float64) {

@@ -70,6 +70,22 @@ func TestServingRateFallsOnlyOnNodesThatDelayBatches(t *testing.T) {
 	}
 }
 
+func TestOnlyASlowMemberOfABareQuorumDefersItsOtherWork(t *testing.T) {
+	for batch, expected := range map[BatchTiming]bool{
+		newBatchTiming(150, 100, false): true,
+		newBatchTiming(150, 100, true):  false,
+		newBatchTiming(150, 30, false):  false,
+		newBatchTiming(40, 30, false):   false,
+	} {
+		pacer := servePacer{coreCount: 4, getSpareCores: func() float64 { return 1 }}
+
+		pacer.recordBatch(batch, startTime)
+
+		require.Equal(t, expected, pacer.isDelayingQuorum(startTime), "%+v", batch)
+		require.False(t, pacer.isDelayingQuorum(startTime.Add(votingDuration)), "%+v", batch)
+	}
+}
+
 func TestServingRateFallsWithTheFirstLateBatchAndRecoversInASecond(t *testing.T) {
 	const coreCount = 4
 	pacer, now := servePacer{coreCount: coreCount, getSpareCores: func() float64 { return 0 }}, startTime
