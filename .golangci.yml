@@ -42,7 +42,7 @@ linters:
               pkg: github.com/corvane-pay/cairn
               desc: imports point downward only
         formats:
-          files: ["**/internal/{protocol,protocol/accumulator,protocol/merkle,protocol/protocoltest,protocol/v4,replica/timing}/*.go", "!$test"]
+          files: ["**/internal/{protocol,protocol/accumulator,protocol/merkle,protocol/protocoltest,protocol/v4,recovery,replica/timing}/*.go", "!$test"]
           list-mode: lax
           allow:
             - github.com/corvane-pay/cairn/internal/cpucache$
@@ -57,6 +57,7 @@ linters:
           files: ["**/internal/{ledger/chain,replica/consensus}/*.go", "!$test"]
           list-mode: lax
           allow:
+            - github.com/corvane-pay/cairn/internal/recovery$
             - github.com/corvane-pay/cairn/internal/replica/timing$
             - github.com/corvane-pay/cairn/internal/cpucache$
             - github.com/corvane-pay/cairn/internal/protocol/codec$
@@ -142,6 +143,7 @@ linters:
           files: ["**/internal/{replica,replica/batchlog,replica/catchup,replica/mempool,replica/proposer}/*.go", "!$test"]
           list-mode: lax
           allow:
+            - github.com/corvane-pay/cairn/internal/recovery$
             - github.com/corvane-pay/cairn/internal/replica/timing$
             - github.com/corvane-pay/cairn/internal/ledger/chain$
             - github.com/corvane-pay/cairn/internal/protocol/codec$
@@ -181,6 +183,7 @@ linters:
           files: ["**/internal/{ops/governance,ops/maintenance,ops/netclient,ops/netstatus,ops/web}/*.go", "!$test"]
           list-mode: lax
           allow:
+            - github.com/corvane-pay/cairn/internal/recovery$
             - github.com/corvane-pay/cairn/internal/node/health$
             - github.com/corvane-pay/cairn/internal/node/access$
             - github.com/corvane-pay/cairn/client$
@@ -312,7 +315,7 @@ linters:
             - "**/internal/**/*.go"
             - "!$test"
             - "!**/internal/{async,cpucache,hostdial,lab/cputime,multihash,node/clock,node/eventloop,node/hugepage,protocol/codec,ring,version}/*.go"
-            - "!**/internal/{protocol,protocol/accumulator,protocol/merkle,protocol/protocoltest,protocol/v4,replica/timing}/*.go"
+            - "!**/internal/{protocol,protocol/accumulator,protocol/merkle,protocol/protocoltest,protocol/v4,recovery,replica/timing}/*.go"
             - "!**/internal/ledger/v4/**/*.go"
             - "!**/internal/storage/savepoint/*.go"
             - "!**/internal/{ledger/chain,replica/consensus}/*.go"

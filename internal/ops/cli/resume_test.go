@@ -14,7 +14,7 @@ func TestRecoveryIDIsComparedWithAnUnappliedBatch(t *testing.T) {
 	status := &cairnv1.NodeStatus{Partitions: []*cairnv1.PartitionStatus{{
 		BatchHeight: 466, BatchTimestampMs: 1, Failure: "no member's log is intact", RecoveryCause: "no_intact_log",
 		Consensus: &cairnv1.ConsensusStatus{CertifiedHeight: 600, Fence: "querying"},
-		Log: &cairnv1.LogStatus{LastBatchHeight: 600},
+		Log:       &cairnv1.LogStatus{LastBatchHeight: 600},
 	}}}
 	survey := &netstatus.Survey{Committee: &protocol.EpochRecord{Members: []protocol.Member{{}}}, PartitionCount: 1, Nodes: []netstatus.NodeReport{{Status: status}}}
 
