@@ -63,8 +63,6 @@ const (
 	overdueIntervals, suspicionIntervals = 2, 3
 	// stallIntervals without an ack mark a subscriber's channel as stalled. A lost message or ack is sent again sooner.
 	stallIntervals = 4
-	// registryTimeoutDivisor gives the part of an interval for which a voter waits for its validator's Registry.
-	registryTimeoutDivisor = 20
 )
 
 // Limits on the repair loop.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/replica/sources"
 )
 
 // HandleMessage processes a payload from another Service and retains it.
@@ -13,8 +14,11 @@ func (s *Service) HandleMessage(from protocol.PublicKey, payload []byte) error {
 		return fmt.Errorf("%w: payload has %d bytes, expected 2 to %d", ErrInvalidDelivery, len(payload), maxDeliveryBytes)
 	}
 	kind, encoded := messageKind(payload[0]), payload[1:]
-	if kind == kindCertificates {
-		return decodeAndHandle(encoded, func(list *certificateList) error { return s.handleCertificates(*list) })
+	if sources.IsMessage(payload) {
+		if err := s.fetcher.HandleMessage(from, payload); err != nil {
+			return fmt.Errorf("%w: %w", ErrInvalidDelivery, err)
+		}
+		return nil
 	}
 	// Every other message starts with a partition.
 	partition := codec.NewReader(encoded).ReadUvarint()
@@ -29,8 +33,6 @@ func (s *Service) HandleMessage(from protocol.PublicKey, payload []byte) error {
 	case kind == kindComplaint:
 		s.handleComplaint(from, protocol.PartitionID(partition))
 		return nil
-	case kind == kindCertificateRequest:
-		return decodeAndApply(encoded, func(request *hashList) { s.handleCertificateRequest(from, request.hashes) })
 	case from != s.config.Self:
 		return fmt.Errorf("%w: payload kind %d is not accepted from another validator, %s", ErrInvalidDelivery, kind, from)
 	case kind == kindSubscription:
@@ -41,8 +43,6 @@ func (s *Service) HandleMessage(from protocol.PublicKey, payload []byte) error {
 		return decodeAndApply(encoded, s.handleQueuedReport)
 	case kind == kindRecipientBlocked || kind == kindAckEmitted:
 		return decodeAndApply(encoded, func(answer *overdueNotice) { s.handleOverdueAnswer(answer, kind == kindAckEmitted) })
-	case kind == kindCertifiedAnswer:
-		return decodeAndApply(encoded, s.handleCertifiedAnswer)
 	}
 	return fmt.Errorf("%w: unknown payload kind %d", ErrInvalidDelivery, kind)
 }

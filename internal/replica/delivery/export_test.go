@@ -10,7 +10,8 @@ func IsDelivery(payload []byte) bool { return messageKind(payload[0]) == kindDel
 
 // EncodeCertifiedAnswer returns the answer of a Registry that finds headerHash certified.
 func EncodeCertifiedAnswer(headerHash protocol.Hash) []byte {
-	return (&hashList{hashes: []protocol.Hash{headerHash}}).AppendTo([]byte{byte(kindCertifiedAnswer)})
+	const kindCertifiedAnswer, partition = 11, 0
+	return codec.AppendArrays([]byte{kindCertifiedAnswer, partition}, []protocol.Hash{headerHash})
 }
 
 // OpenSubstitute makes the leader s subscribe to provider, and returns a function that renumbers a

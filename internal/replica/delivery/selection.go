@@ -16,9 +16,8 @@ type Selection struct {
 
 	// proofs lists the entries that the evidence needs. It may omit their votes,
 	// which omitted then holds by header hash.
-	proofs        []*inboxEntry
-	omitted       map[protocol.Hash]*protocol.Certificate
-	answeredPeers []protocol.PublicKey
+	proofs  []*inboxEntry
+	omitted map[protocol.Hash]*protocol.Certificate
 
 	used []usedEntry
 	// consumableCount is the number of Messages that are expected to be the next of their channels.
@@ -88,7 +87,8 @@ func (s *Service) Select(round protocol.Round, maxItems int, skip func(protocol.
 			readers = append(readers, reader)
 		}
 	}
-	s.latestSelection, s.inbox.firstSource = selection, (s.inbox.firstSource+1)%s.network.PartitionCount
+	s.fetcher.SetProposal(selection.findOmitted)
+	s.inbox.firstSource = (s.inbox.firstSource + 1) % s.network.PartitionCount
 	s.inbox.setWindow(maxItems, max(len(readers), 1))
 	for lane := range s.inbox.iterateLanes {
 		if builder.hasNewSkip {

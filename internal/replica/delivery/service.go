@@ -5,6 +5,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica/sources"
 )
 
 // Service is both ends of delivery for one partition on one node.
@@ -26,9 +27,7 @@ type Service struct {
 	inbox              inbox
 	watches            []watch
 	watchClock         watchClock
-	fetches            []*certificateFetch
-	latestSelection    *Selection
-	isRegistrySilent   bool
+	fetcher            *sources.Fetcher
 	isSuspecting       bool
 	removedSubscribers chain.RemovedSubscriberCounter
 	stalledEvents      stalledEventCounter
@@ -49,6 +48,10 @@ func Start(config Config, tip *protocol.Certificate, senders []protocol.ChainID)
 			queues: make([]messageQueue, network.PartitionCount), unreadSenders: senders,
 		},
 	}
+	s.fetcher = sources.NewFetcher(sources.Config{
+		Partition: config.Partition, Self: config.Self, Verifier: config.Verifier, Loop: config.Loop,
+		Send: config.Send, Timeout: config.Options.RetryInterval,
+	})
 	s.watchClock = watchClock{proposalTime: tip.Header.Timestamp, batchTime: tip.Header.Timestamp}
 	for index := range s.streams {
 		s.streams[index] = stream{service: s, destination: protocol.PartitionID(index), queue: &s.backlog.queues[index]}
@@ -93,6 +96,7 @@ func (s *Service) isLeader() bool { return s.leader == s.config.Self }
 // Status returns a snapshot of s.
 func (s *Service) Status() Status {
 	status := s.counters
+	status.CertificateFetches = s.fetcher.CountRequests()
 	for lane := range s.inbox.iterateLanes {
 		status.InboxDeliveries += len(lane.entries)
 	}

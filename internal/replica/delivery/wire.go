@@ -6,6 +6,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/replica/sources"
 )
 
 // messageKind is the first byte of a payload.
@@ -25,20 +26,15 @@ const (
 	// kindComplaint tells the leader that a voter misses a message or an ack from a partition.
 	kindComplaint
 
-	kindCertifiedNotice
-	kindCertifiedQuery
-	kindCertifiedAnswer
-	kindCertificateRequest
-	kindCertificates
-
 	// kindQueuedReport is kindOverdueReport for a message that may only wait behind others. It has no answer.
-	kindQueuedReport
+	// Package sources has the kinds before it.
+	kindQueuedReport messageKind = 14
 )
 
 // IsStreamMessage reports whether payload carries, requests or reports messages between
 // chains. Any other payload concerns the evidence of a proposal.
 func IsStreamMessage(payload []byte) bool {
-	return len(payload) > 0 && (messageKind(payload[0]) <= kindComplaint || messageKind(payload[0]) == kindQueuedReport)
+	return len(payload) > 0 && !sources.IsMessage(payload)
 }
 
 func readOffset(reader *codec.Reader) int64 {
@@ -181,26 +177,4 @@ func (m *overdueNotice) AppendTo(buffer []byte) []byte {
 func (m *overdueNotice) Decode(reader *codec.Reader) {
 	m.partition = codec.ReadUnsigned[protocol.PartitionID](reader)
 	m.identity.Decode(reader)
-}
-
-// hashList holds header hashes, and the partition of the message's sender.
-type hashList struct {
-	partition protocol.PartitionID
-	hashes    []protocol.Hash
-}
-
-func (m *hashList) AppendTo(buffer []byte) []byte {
-	return codec.AppendArrays(codec.AppendUvarint(buffer, m.partition), m.hashes)
-}
-
-func (m *hashList) Decode(reader *codec.Reader) {
-	m.partition, m.hashes = codec.ReadUnsigned[protocol.PartitionID](reader), codec.ReadArrays[protocol.Hash](reader, protocol.MaxEvidenceDeliveries)
-}
-
-type certificateList []protocol.Certificate
-
-func (m *certificateList) AppendTo(buffer []byte) []byte { return codec.AppendList(buffer, *m) }
-
-func (m *certificateList) Decode(reader *codec.Reader) {
-	*m = codec.ReadList[protocol.Certificate](reader, protocol.MaxEvidenceDeliveries)
 }

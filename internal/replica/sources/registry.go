@@ -1,4 +1,4 @@
-package delivery
+package sources
 
 import (
 	"slices"
@@ -21,12 +21,12 @@ type Registry struct {
 	awaited [][]protocol.Hash
 }
 
-// NewRegistry returns a Registry that answers through send, which is Config.Send.
+// NewRegistry returns a Registry that answers through send.
 func NewRegistry(verifier *protocol.Verifier, self protocol.PublicKey, send func(protocol.PublicKey, protocol.PartitionID, []byte)) *Registry {
 	return &Registry{verifier: verifier, self: self, send: send, awaited: make([][]protocol.Hash, verifier.Network().PartitionCount)}
 }
 
-// HandleMessage reports whether it has processed payload. The caller passes any other to the Service.
+// HandleMessage reports whether it has processed payload. The caller passes any other to its event loop.
 func (r *Registry) HandleMessage(from protocol.PublicKey, payload []byte) bool {
 	if from != r.self || len(payload) == 0 {
 		return false
