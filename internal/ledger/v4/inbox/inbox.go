@@ -30,7 +30,7 @@ type Inbox struct {
 
 type summary struct {
 	count uint64
-	// oldest is the recipient's least item by compareAge. Its sequence is 0 from its removal until findOldest.
+	// oldest is the recipient's least item by compareAge. From its removal until findOldest, only its parkTime is set.
 	oldest item
 	// nextSender is where the rotation continues.
 	nextSender protocol.ChainID
@@ -130,7 +130,7 @@ func (i *Inbox) removeItem(removed *item) {
 		return
 	}
 	if target.oldest == *removed {
-		target.oldest = item{}
+		target.oldest = item{parkTime: removed.parkTime}
 	}
 	target.nextSender = removed.sender + 1
 	i.recipients[removed.recipient] = target

@@ -195,6 +195,7 @@ func (m *model) requireQueries(t *testing.T, random *rand.Rand, f *fixture) {
 		oldest := slices.MinFunc(entries, func(a, b Entry) int {
 			return cmp.Or(cmp.Compare(a.ParkTime, b.ParkTime), cmp.Compare(a.Sender, b.Sender))
 		})
+		require.Contains(t, f.inbox.ListWaitingSince(oldest.ParkTime), recipient)
 		expected = append(expected, Recipient{recipient, uint64(len(entries)), oldest.ParkTime})
 		if random.IntN(2) == 0 {
 			entry, found, err := f.inbox.FindOldest(recipient)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 )
 
@@ -47,6 +48,28 @@ func (i *Inbox) ListRecipients(skip func(protocol.ChainID) bool) ([]Recipient, e
 	return listed, nil
 }
 
+// HasRecipient reports whether a chain that has a parked message passes accept. It reads no page.
+func (i *Inbox) HasRecipient(accept func(protocol.ChainID) bool) bool {
+	for chain := range i.recipients {
+		if accept(chain) {
+			return true
+		}
+	}
+	return false
+}
+
+// ListWaitingSince returns, in order, the chains that have a message with a ParkTime up to latest. It reads
+// no page, so it may also return a chain that has had such a message, and whose queues have not been empty since.
+func (i *Inbox) ListWaitingSince(latest protocol.Timestamp) (chains []protocol.ChainID) {
+	for chain, stored := range i.recipients {
+		if stored.oldest.parkTime <= latest {
+			chains = append(chains, chain)
+		}
+	}
+	slices.Sort(chains)
+	return chains
+}
+
 // FindOldest returns the oldest message of recipient, and among equally old ones that of the lowest sender.
 func (i *Inbox) FindOldest(recipient protocol.ChainID) (entry Entry, found bool, err error) {
 	if i.CountMessages(recipient) == 0 {
@@ -56,41 +79,47 @@ func (i *Inbox) FindOldest(recipient protocol.ChainID) (entry Entry, found bool,
 	if err != nil {
 		return entry, false, err
 	}
-	key := oldest.encodeKey(oldest.sequence)
-	value, found, err := i.messages.Get(key[:])
-	if err != nil {
-		return entry, false, fmt.Errorf("read the inbox of chain %d: %w", recipient, err)
-	}
-	return decodeEntry(oldest.sequence, value), found, nil
+	return readOldest(i.messages, recipient, oldest.sender, oldest.sender)
+}
+
+// ReadOldest is Inbox.FindOldest for a result of Inbox.Map, which any goroutine may read.
+func ReadOldest(messages merkle.Map, recipient protocol.ChainID) (entry Entry, found bool, err error) {
+	return readOldest(messages, recipient, 0, math.MaxUint64)
+}
+
+func readOldest(messages merkle.Map, recipient, firstSender, lastSender protocol.ChainID) (entry Entry, found bool, err error) {
+	err = iterateHeads(messages, recipient, firstSender, lastSender, func(head item, value []byte) bool {
+		if !found || head.parkTime < entry.ParkTime {
+			entry, found = decodeEntry(head.sequence, value), true
+		}
+		return true
+	})
+	return entry, found && err == nil, err
 }
 
 // findOldest needs a recipient with a message. It caches its result.
 func (i *Inbox) findOldest(recipient protocol.ChainID) (item, error) {
 	stored := i.recipients[recipient]
-	if stored.oldest.sequence != 0 {
-		return stored.oldest, nil
-	}
-	err := i.iterateHeads(recipient, 0, math.MaxUint64, func(head item, _ []byte) bool {
-		if stored.oldest.sequence == 0 || head.parkTime < stored.oldest.parkTime {
-			stored.oldest = head
+	if stored.oldest.sequence == 0 {
+		entry, _, err := ReadOldest(i.messages, recipient)
+		if err != nil {
+			return item{}, err
 		}
-		return true
-	})
-	if err == nil {
+		stored.oldest = item{queueID{recipient, entry.Sender}, entry.Sequence, entry.ParkTime}
 		i.recipients[recipient] = stored
 	}
-	return stored.oldest, err
+	return stored.oldest, nil
 }
 
 // iterateHeads calls visit, until it returns false, for the head of each queue of recipient from firstSender to lastSender.
-func (i *Inbox) iterateHeads(recipient, firstSender, lastSender protocol.ChainID, visit func(head item, value []byte) bool) error {
+func iterateHeads(messages merkle.Map, recipient, firstSender, lastSender protocol.ChainID, visit func(head item, value []byte) bool) error {
 	last := queueID{recipient, lastSender}.encodeKey(math.MaxUint64)
 	for needsSeek := true; needsSeek; {
 		first := queueID{recipient, firstSender}.encodeKey(0)
 		needsSeek = false
 		var sender protocol.ChainID
 		messageCount := 0
-		err := i.messages.IterateRange(first[:], last[:], func(key, value []byte) bool {
+		err := messages.IterateRange(first[:], last[:], func(key, value []byte) bool {
 			current := decodeItem(key, value)
 			if messageCount == 0 || current.sender != sender {
 				sender, messageCount = current.sender, 1
@@ -133,9 +162,9 @@ func (i *Inbox) AppendNext(buffer []v4.Message, recipient protocol.ChainID, maxC
 		cursors = append(cursors, cursor{queueID: head.queueID, lastSequence: head.sequence})
 		return len(buffer) < end
 	}
-	err := i.iterateHeads(recipient, stored.nextSender, math.MaxUint64, addHead)
+	err := iterateHeads(i.messages, recipient, stored.nextSender, math.MaxUint64, addHead)
 	if err == nil && stored.nextSender > 0 && len(buffer) < end {
-		err = i.iterateHeads(recipient, 0, stored.nextSender-1, addHead)
+		err = iterateHeads(i.messages, recipient, 0, stored.nextSender-1, addHead)
 	}
 	for err == nil && len(buffer) < end && len(cursors) > 0 {
 		share, remaining := (end-len(buffer))/len(cursors)+1, cursors[:0]

@@ -1,0 +1,272 @@
+package streaming
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/ledger/v4/inbox"
+	"github.com/corvane-pay/cairn/internal/ledger/v4/stream"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
+)
+
+func (c *cluster) runPayments(duration time.Duration, afterStep func()) {
+	for range duration / batchInterval {
+		c.partitions[c.random.IntN(partitionCount)].pay(c.partitions[c.random.IntN(partitionCount)], c.random.IntN(20))
+		c.scheduler.RunFor(batchInterval)
+		afterStep()
+	}
+}
+
+func TestAPaymentAndItsAckTakeThreeBatches(t *testing.T) {
+	c := newCluster(t, 1)
+	for range 20 {
+		c.scheduler.RunFor(time.Duration(c.random.IntN(700)) * time.Millisecond)
+		c.partitions[c.random.IntN(partitionCount)].pay(c.partitions[c.random.IntN(partitionCount)], 5)
+		c.requireSettled(3 * batchInterval)
+	}
+	c.requireNoSuspicion()
+	for _, p := range c.partitions {
+		status := p.nodes[p.leader].service.Status()
+		require.Zero(t, status.Substitutions+status.CertificateFetches)
+		require.False(t, p.nodes[p.leader].service.HasWork())
+	}
+}
+
+func TestDeliverySurvivesLossRestartsAndLeaderChanges(t *testing.T) {
+	for seed := range uint64(4) {
+		c := newCluster(t, seed)
+		c.shouldDrop = func(_, _ *testNode, _ []byte) bool { return c.random.IntN(5) == 0 }
+		c.scheduler.RunFor(batchInterval)
+		c.runPayments(10*time.Second, func() {
+			switch p := c.partitions[c.random.IntN(partitionCount)]; {
+			case len(p.pending) > 0:
+			case c.random.IntN(10) == 0:
+				p.setLeader(c.random.IntN(memberCount))
+			case c.random.IntN(10) == 0:
+				p.nodes[1+c.random.IntN(memberCount-1)].rejoin(func(v4.Message) bool { return c.random.IntN(8) > 0 })
+			}
+		})
+		c.requireSettled(5 * time.Second)
+		c.requireNoSuspicion()
+	}
+}
+
+func TestABacklogFillsEveryBatchAndBlamesNobody(t *testing.T) {
+	const batchCount = 150
+	c := newCluster(t, 1)
+	source, destination := c.partitions[0], c.partitions[1]
+	destination.isHalted = true
+	source.pay(destination, batchCount*batchLimit)
+	c.scheduler.RunFor(8 * time.Second)
+	status := source.nodes[3].service.Status()
+	require.Equal(t, source.chains[0], status.OldestSender)
+	require.InDelta(t, 8, c.scheduler.Now().Sub(status.OldestUndelivered.Time()).Seconds(), 0.1)
+
+	destination.isHalted = false
+	c.partitions[2].pay(destination, 1)
+	require.True(t, c.scheduler.RunUntil(3*batchInterval, func() bool { return len(destination.consumed[2]) == 1 }), "another source")
+	c.requireSettled((batchCount + 3) * batchInterval)
+	c.requireNoSuspicion()
+	progress := source.nodes[3].service.TakeProgress(destination.id)
+	require.Equal(t, batchCount*batchLimit, progress.AckedCount)
+	require.InDelta(t, 15.5, progress.Delay.Seconds(), 0.2)
+	require.Zero(t, source.nodes[3].service.Status().OldestUndelivered)
+}
+
+func TestAnotherMemberSubstitutesForTheLeadersProvider(t *testing.T) {
+	for name, test := range map[string]struct {
+		injectFault func(provider, leader *testNode)
+		timeout     time.Duration
+	}{
+		"silent": {func(provider, _ *testNode) { provider.isDown = true }, time.Second},
+		"unreachable": {func(provider, leader *testNode) {
+			provider.isDown = true
+			leader.service.HandleUnreachableProvider(provider.id)
+		}, 5 * batchInterval},
+		"lagging": {func(provider, _ *testNode) { provider.delay = time.Minute }, 3 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1)
+			source, destination := c.partitions[0], c.partitions[1]
+			leader := destination.nodes[destination.leader]
+			c.scheduler.RunFor(time.Second)
+			test.injectFault(source.nodes[destination.leader], leader)
+			source.pay(destination, 10)
+			destination.pay(source, 10)
+			c.requireSettled(test.timeout)
+			c.runPayments(2*time.Second, func() {})
+			c.requireSettled(5 * batchInterval)
+			require.EqualValues(t, 1, leader.service.Status().Substitutions)
+			c.requireNoSuspicion()
+		})
+	}
+}
+
+func TestComplaintsReplaceAProviderThatAnswersWithoutMessages(t *testing.T) {
+	c := newCluster(t, 1)
+	source, destination := c.partitions[0], c.partitions[1]
+	c.shouldDrop = func(from, to *testNode, payload []byte) bool {
+		if from != destination.nodes[destination.leader] || to.partition != source || messageKind(payload[0]) != kindRequest {
+			return false
+		}
+		emptyPoll := &request{partition: destination.id, isPoll: true}
+		require.NoError(t, to.service.provider.handleRequest(c.getKey(to.member), emptyPoll))
+		return true
+	}
+	source.pay(destination, 10)
+	c.requireSettled(4 * time.Second)
+	c.requireNoSuspicion()
+}
+
+// The rebuild drops one message, as a bug would. The leader of the destination uses that node as its provider.
+func TestADroppedMessageIsReportedAndStillArrives(t *testing.T) {
+	for _, canFetch := range []bool{true, false} {
+		c := newCluster(t, 1)
+		source, destination := c.partitions[0], c.partitions[1]
+		c.shouldDrop = func(_, to *testNode, payload []byte) bool {
+			return destination.isHalted && to.partition == destination || !canFetch && messageKind(payload[0]) == kindRepair
+		}
+		destination.isHalted = true
+		source.pay(destination, 100)
+		c.scheduler.RunFor(batchInterval)
+		joiner := source.nodes[destination.leader]
+		joiner.rejoin(func(message v4.Message) bool { return message.Sequence != 42 })
+		require.Contains(t, joiner.log.String(), "messages 42 to 42 of the stream to partition 1 are missing")
+		c.scheduler.RunFor(100 * time.Millisecond)
+		require.Equal(t, !canFetch, joiner.streams.HasGap())
+		destination.isHalted = false
+		c.requireSettled(time.Second)
+		c.scheduler.RunFor(time.Second)
+		require.Contains(t, joiner.log.String(), "the streams match their certified accumulators")
+	}
+}
+
+func TestVotersSuspectALeaderThatLeavesAnInputWaiting(t *testing.T) {
+	for name, injectFault := range map[string]func(*partition){
+		"range": func(p *partition) { p.changeSelection = func(s *stream.Selection) { s.CutRange(0, 0) } },
+		"slow range": func(p *partition) {
+			p.changeSelection = func(s *stream.Selection) { s.CutRange(0, 1) }
+		},
+		"ack": func(p *partition) { p.changeSelection = func(s *stream.Selection) { s.DropAck(0) } },
+		"range with frozen timestamps": func(p *partition) {
+			p.changeSelection, p.isTimeFrozen = func(s *stream.Selection) { s.CutRange(0, 0); s.DropAck(0) }, true
+		},
+		"parked message": func(p *partition) { p.shouldPark = func(*v4.Message) bool { return true } },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1)
+			source, faulty := c.partitions[0], c.partitions[1]
+			c.scheduler.RunFor(time.Second)
+			injectFault(faulty)
+			source.pay(faulty, 1000)
+			faulty.pay(source, 1)
+			c.scheduler.RunFor(5 * time.Second)
+			c.requireNoSuspicion()
+			c.scheduler.RunFor(2 * time.Second)
+			require.Greater(t, faulty.countSuspecting(), c.committee.Record.FaultLimit())
+			require.Zero(t, source.countSuspecting())
+			require.True(t, faulty.nodes[0].service.TakeSuspicion())
+
+			faulty.changeSelection, faulty.isTimeFrozen = nil, false
+			faulty.chooseTakes = takeInRotation(t, faulty.chains[0], batchLimit)
+			faulty.setLeader(2)
+			c.requireSettled(time.Second)
+			c.scheduler.RunFor(7 * time.Second)
+			for _, n := range faulty.nodes {
+				require.False(t, n.service.TakeSuspicion())
+			}
+		})
+	}
+}
+
+func takeInRotation(t *testing.T, recipient protocol.ChainID, maxCount int) func(*inbox.Inbox) []v4.Message {
+	return func(parked *inbox.Inbox) []v4.Message {
+		messages, err := parked.AppendNext(nil, recipient, maxCount)
+		require.NoError(t, err)
+		return messages
+	}
+}
+
+func TestVotersDoNotSuspectACorrectLeader(t *testing.T) {
+	for name, injectFault := range map[string]func(source, destination *partition){
+		"lagging voter": func(_, destination *partition) { destination.nodes[3].delay = 7 * time.Second },
+		"stopped recipient": func(_, destination *partition) {
+			destination.shouldPark, destination.isStopped = func(*v4.Message) bool { return true }, true
+		},
+		"slow relay": func(_, destination *partition) {
+			destination.shouldPark, destination.chooseTakes = func(*v4.Message) bool { return true }, takeInRotation(t, destination.chains[0], 1)
+		},
+		"delivery is held": func(source, destination *partition) {
+			destination.isHalted = true
+			source.scheduler.Schedule(2*time.Second, func() {
+				destination.isHalted = false
+				source.shouldDrop = func(_, _ *testNode, _ []byte) bool { return true }
+				destination.setLeader(2)
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1)
+			injectFault(c.partitions[0], c.partitions[1])
+			c.partitions[0].pay(c.partitions[1], 1000)
+			c.runPayments(15*time.Second, func() {})
+			c.requireNoSuspicion()
+		})
+	}
+}
+
+func TestALeaderHasWorkForParkedMessagesOfRunningChains(t *testing.T) {
+	c := newCluster(t, 1)
+	destination := c.partitions[1]
+	leader := destination.nodes[destination.leader].service
+	destination.shouldPark, destination.isStopped = func(*v4.Message) bool { return true }, true
+	c.partitions[0].pay(destination, 1)
+	c.requireSettled(time.Second)
+	require.False(t, leader.HasMessages())
+	destination.isStopped = false
+	require.True(t, c.scheduler.RunUntil(batchInterval, leader.HasMessages))
+}
+
+func TestEveryNodeOfBothEndsFindsARollback(t *testing.T) {
+	c := newCluster(t, 1)
+	source, destination := c.partitions[0], c.partitions[1]
+	source.pay(destination, 10)
+	c.requireSettled(time.Second)
+	for _, n := range source.nodes {
+		n.streams = stream.NewSet(&c.committee.Network.Parameters, source.id)
+		n.tip = &protocol.Certificate{Header: protocol.Header{Partition: source.id}}
+		n.start()
+	}
+	source.sent[destination.id] = nil
+	source.pay(destination, 30)
+	c.scheduler.RunFor(1200 * time.Millisecond)
+	for member := range memberCount {
+		require.NotEmpty(t, source.nodes[member].mismatches)
+		require.NotEmpty(t, destination.nodes[member].mismatches)
+		require.Empty(t, c.partitions[2].nodes[member].mismatches)
+	}
+	require.Len(t, destination.consumed[source.id], 10)
+}
+
+func TestMalformedAndUnsolicitedPayloadsHaveNoEffect(t *testing.T) {
+	c := newCluster(t, 1)
+	c.scheduler.RunFor(time.Second)
+	voter, outsider := c.partitions[1].nodes[0], c.getKey(3)
+	payloadCount := c.payloadCount
+	for _, payload := range [][]byte{
+		nil, {0}, {byte(kindRequest)}, {byte(kindDelivery), 1}, {byte(kindRelayedDelivery), 1}, {byte(kindComplaint), partitionCount},
+		{byte(kindRepair)}, (&request{partition: partitionCount}).AppendTo([]byte{byte(kindRequest)}), make([]byte, maxPayloadBytes+1),
+	} {
+		require.Error(t, voter.service.HandleMessage(outsider, payload))
+	}
+	poll := (&request{isPoll: true}).AppendTo([]byte{byte(kindRequest)})
+	require.NoError(t, voter.service.HandleMessage(outsider, poll))
+	require.Equal(t, payloadCount, c.payloadCount)
+	for range 10 * maxRelayedPerTick {
+		require.NoError(t, voter.service.HandleMessage(c.getKey(voter.leader), poll))
+	}
+	require.Equal(t, payloadCount+maxRelayedPerTick, c.payloadCount)
+}
