@@ -18,6 +18,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 	"github.com/corvane-pay/cairn/internal/replica/delivery"
+	"github.com/corvane-pay/cairn/internal/replica/sources"
 	"github.com/corvane-pay/cairn/internal/replica/statesync"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
@@ -60,7 +61,7 @@ type Config struct {
 type Engine struct {
 	*statesync.Service
 	config   Config
-	registry *delivery.Registry
+	registry *sources.Registry
 	// heads holds those of the pivot that is being downloaded.
 	heads *ledger.VerifiedHeads
 	// executor is nil unless one is open.
@@ -70,7 +71,7 @@ type Engine struct {
 // New returns an Engine that serves the savepoints of config.Store.
 func New(config Config) *Engine {
 	e := &Engine{config: config}
-	e.registry = delivery.NewRegistry(config.Verifier, config.Self, e.sendStreamMessage)
+	e.registry = sources.NewRegistry(config.Verifier, config.Self, e.sendStreamMessage)
 	e.Service = statesync.New(statesync.Config{
 		Partition: config.Partition, Verifier: config.Verifier, Loop: config.StoreLoop, Store: config.Store,
 		Sender: config.Sender, Budget: config.Budget, Logger: config.Logger, Rand: config.Rand, Options: config.Options.StateSync,

@@ -18,6 +18,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
 	"github.com/corvane-pay/cairn/internal/replica/delivery"
+	"github.com/corvane-pay/cairn/internal/replica/sources"
 )
 
 const (
@@ -60,7 +61,7 @@ type partition struct {
 	requests    map[protocol.ChainID][]chain.Request
 	lastChain   protocol.ChainID
 	services    [memberCount]*delivery.Service
-	registries  [memberCount]*delivery.Registry
+	registries  [memberCount]*sources.Registry
 	leader      int
 	maxItems    int
 	interval    time.Duration
@@ -136,7 +137,7 @@ func (p *partition) startService(member int, senders []protocol.ChainID) {
 		}
 		p.cluster.Schedule(delay, func() { p.cluster.receivePayload(self, to, id, payload) })
 	}
-	p.registries[member] = delivery.NewRegistry(verifier, self, send)
+	p.registries[member] = sources.NewRegistry(verifier, self, send)
 	config := delivery.Config{
 		Partition: p.id, Self: self, Verifier: verifier, Loop: p.cluster.NewLoop(), Ledger: p, ReadBatch: p.readBatch,
 		Send: send, IsChainBlocked: func(id protocol.ChainID) bool { return p.stoppedChains[id] },

@@ -5,16 +5,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
-	"github.com/corvane-pay/cairn/internal/replica/sources"
 )
-
-// Registry answers the queries of a validator's Services about source headers.
-type Registry = sources.Registry
-
-// NewRegistry returns a Registry that answers through send, which is Config.Send.
-func NewRegistry(verifier *protocol.Verifier, self protocol.PublicKey, send func(protocol.PublicKey, protocol.PartitionID, []byte)) *Registry {
-	return sources.NewRegistry(verifier, self, send)
-}
 
 // AnnounceCertificate tells this validator's Registry that certificate, which the
 // caller has verified, certifies the batch of bundles.

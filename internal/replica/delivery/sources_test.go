@@ -12,6 +12,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
 	"github.com/corvane-pay/cairn/internal/replica/delivery"
+	"github.com/corvane-pay/cairn/internal/replica/sources"
 )
 
 // fetchingVoter is the destination member that shares no Verifier with a source node.
@@ -91,7 +92,7 @@ func TestVoterSendsTwoMessagesPerBatchForAnyPartitionCount(t *testing.T) {
 	for _, partitionCount := range []int{4, 32} {
 		committee := protocoltest.NewCommittee(memberCount, partitionCount)
 		scheduler, self := eventloop.NewScheduler(1, protocoltest.GenesisTime.Time()), committee.Record.Members[1].Key
-		services, registries := make([]*delivery.Service, partitionCount), make([]*delivery.Registry, partitionCount)
+		services, registries := make([]*delivery.Service, partitionCount), make([]*sources.Registry, partitionCount)
 		var bundles []protocol.Bundle
 		sentCount, certifiedCount := 0, 0
 		send := func(to protocol.PublicKey, id protocol.PartitionID, payload []byte) {
@@ -105,7 +106,7 @@ func TestVoterSendsTwoMessagesPerBatchForAnyPartitionCount(t *testing.T) {
 		}
 		for id := range protocol.PartitionID(partitionCount) {
 			verifier := committee.NewVerifier(t)
-			registries[id], bundles = delivery.NewRegistry(verifier, self, send), append(bundles, protocol.Bundle{Destination: id})
+			registries[id], bundles = sources.NewRegistry(verifier, self, send), append(bundles, protocol.Bundle{Destination: id})
 			services[id] = delivery.Start(delivery.Config{
 				Partition: id, Self: self, Verifier: verifier, Loop: scheduler.NewLoop(), Send: send, Options: delivery.DefaultOptions(),
 			}, committee.Genesis.Certificate(id), nil)
