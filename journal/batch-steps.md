@@ -77,10 +77,10 @@ test/measurements/pinned.sh 4 4 capacity --chains 250000 --partitions 4 --state-
 | One validator's cores: computing; other guests; disk; waiting | 61%; 6%; 10%; 22% | 42%; 15%; 10%; 32% | 36%; 0%; 6%; 58% |
 
 - Build, execution and signatures follow each other: 47 to 65 us per operation in the first two layouts, and a third of a median batch.
-- The time from the certificate to the next build is as long as they are, or longer. Its write is the slowest of the three, and the next build waits for it and for the apply.
-- The slowest batches have the longest intervals, up to a third of their time. The interval includes the leader's wait for its own signature checks, which these events do not separate.
+- With 13 validators, the time from the certificate to the next build is as long as those three. The certificate's write is the slowest write, and the next build waits for it and for the apply.
+- The batch interval is the longest step of the slowest batches, with 29 to 52% of their time. It includes the leader's wait for its own signature checks, which these events do not separate.
 - With 28 validators, the lock transfer is 2.5 ms and the two vote transfers 0.3 ms together. It includes the leader's and the voter's verification of the votes, and the leader's sends.
-- Only 40% of a typical payment's time is in its own two batches, or half with 13 validators. The rest is waiting for a batch to start, and missing one.
+- Only 28 to 49% of a typical payment's time is in its own two batches. The rest is waiting for a batch to start, and missing one.
 
 A rejoin of one of the 4 validators, with 2 GB of records, took 9.0 s. Its limit was 1.1 s, a plain copy from memory after the load. The pivot was chosen
 at 0.6 s, the state stored at 6.8 s, the outboxes rebuilt at 7.0 s and the tail replayed at 9.0 s. Until the state was stored, its cores computed for 22% of the time and

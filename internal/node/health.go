@@ -25,6 +25,7 @@ type partitionTimes struct {
 	marker                       progressMarker
 	equivocations                uint64
 	progressedAt, equivocationAt time.Time
+	lateness                     latenessMeter
 }
 
 // changeTracker holds the partitionTimes of each hosted partition. It is safe for concurrent use.
@@ -51,6 +52,9 @@ func (t *changeTracker) observeStatus(status *cairnv1.NodeStatus, now time.Time)
 		}
 		if count := partition.Consensus.GetEquivocations(); count > times.equivocations {
 			times.equivocations, times.equivocationAt = count, now
+		}
+		if partition.Traffic != nil {
+			partition.Traffic.LateShare = times.lateness.observeTraffic(partition.Traffic, now)
 		}
 		t.partitions[partition.Partition] = times
 		partition.HasRecentEquivocation = now.Sub(times.equivocationAt) < equivocationWindow

@@ -74,6 +74,7 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 		sink.add("loop_busy_seconds_total", "Time that the partition spent in its event loop and executing batches.",
 			(hosted.loop.BusyTime() + hosted.replica.ExecutionTime()).Seconds())
 		collectReplica(sink, status)
+		collectRecentTimes(sink, hosted.replica.Timing().GetRecent())
 		if status.Applied != nil {
 			sink.add("batch_age_seconds", "Age of the latest applied batch.", hosted.replica.MeasureAge(status.Applied).Seconds())
 		}

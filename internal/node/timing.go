@@ -68,6 +68,13 @@ func (n *node) collectTiming(sink metricSink) {
 	}
 }
 
+func collectRecentTimes(sink metricSink, recent timing.Recent) {
+	for resource, duration := range map[string]time.Duration{"disk": recent.LogWrite, "cpu": recent.Computation} {
+		sink.withLabel("resource", resource).add("typical_work_seconds",
+			"Typical time of a log write, or of the computation for another leader's batch, in the last 8 s; 0 if unknown.", duration.Seconds())
+	}
+}
+
 func (s metricSink) addDurations(name, help string, histogram *timing.Histogram) {
 	s.addHistogram(name, help, timing.BucketBounds[:], histogram.Counts[:], histogram.Sum.Seconds())
 }

@@ -25,6 +25,14 @@ groups:
           summary: "Certificates of partition {{ $labels.partition }} lack the durability margin"
           runbook: docs/operating/runbook.md#cairndurabilitymarginlost
 
+      - alert: CairnSettlementSlow
+        expr: quantile by (job, partition) (0.5, histogram_quantile(0.99, rate(cairn_settlement_seconds_bucket[2m])) > 0) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The slowest 1% of the credits of partition {{ $labels.partition }} take over {{ $value | humanizeDuration }}"
+          runbook: docs/operating/runbook.md#cairnsettlementslow
+
       - alert: CairnCheckpointsOverdue
         expr: quantile by (job, partition) (0.5, cairn_oldest_uncovered_age_seconds) > 120
         for: 1m
@@ -81,6 +89,18 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is {{ $value | humanizeDuration }} behind the other nodes"
           runbook: docs/operating/runbook.md#cairnnodebehind
+
+      - alert: CairnMemberSlow
+        expr: >-
+          max by (job, instance, resource) (
+            (cairn_typical_work_seconds and on (job, instance, partition) cairn_voting == 1)
+            > on (job, partition, resource) group_left
+            3 * quantile by (job, partition, resource) (0.5, cairn_typical_work_seconds > 0 and on (job, instance, partition) cairn_voting == 1) + 0.01)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.resource }} of {{ $labels.instance }} needs {{ $value | humanizeDuration }}, over three times that of the median member"
+          runbook: docs/operating/runbook.md#cairnmemberslow
 
       - alert: CairnStorageFailed
         expr: cairn_storage_failed == 1

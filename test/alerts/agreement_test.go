@@ -47,7 +47,8 @@ func (n *network) waitUntilToolsAgree(alert string) {
 		require.Contains(c, stdout, problem.Runbook)
 		require.True(c, exitCode != 0 || problem.Severity != health.SeverityCritical, stdout)
 		for _, node := range n.ListNodes() {
-			if node.Name == problem.Subject {
+			// A node cannot compare itself with the other members.
+			if node.Name == problem.Subject && problem.Kind != health.MemberSlow {
 				status, err := node.Admin().GetStatus(n.t.Context())
 				require.NoError(c, err)
 				require.True(c, slices.ContainsFunc(status.Problems, isExpected), "/readyz shows %v", status.Problems)

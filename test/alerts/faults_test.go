@@ -49,6 +49,19 @@ var alertFaults = map[string]struct {
 			n.setFaults(fault.Settings{FileSystem: fault.FileSystemSettings{Latency: 150 * time.Millisecond}}, 5, 6)
 		},
 	},
+	"CairnSettlementSlow": {inject: func(n *network) {
+		n.setFaults(fault.Settings{FileSystem: fault.FileSystemSettings{Latency: 150 * time.Millisecond}})
+		connection := n.NewClient()
+		n.runPeriodically(func() {
+			for payer := range protocol.ChainID(8) {
+				transfer := n.SignAsOwner(client.NewTransfer(payer+1, client.Leg{Recipient: payer + 10, Amount: 1}))
+				connection.SubmitAsync(n.t.Context(), transfer, client.SubmitOptions{}, func(client.Result, error) {})
+			}
+		})
+	}},
+	"CairnMemberSlow": {inject: func(n *network) {
+		n.setFaults(fault.Settings{FileSystem: fault.FileSystemSettings{Latency: 100 * time.Millisecond}}, 3)
+	}},
 	"CairnCheckpointsOverdue": {
 		configure: func(spec *testnet.Spec) { spec.CheckpointInterval = protocol.DefaultParameters().CheckpointInterval },
 		inject: func(n *network) {

@@ -8,7 +8,11 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 )
+
+// MaxSettlementLatency is the time above which a credit counts toward SettlementSlow, as in its alert rule.
+const MaxSettlementLatency = time.Second
 
 // Severity says how soon an operator must act.
 type Severity string
@@ -39,6 +43,8 @@ var (
 		`Run "cairn delivery explain --chain ID" for the named sender. Nothing is lost, so do not pay again.`}
 	MarginLost = Kind{"CairnDurabilityMarginLost", SeverityWarning, "No durability margin",
 		"Postpone wipes, and bring back the members that do not vote. If all vote, look for a slow disk or link."}
+	SettlementSlow = Kind{"CairnSettlementSlow", SeverityWarning, "Payments are slow",
+		"Look for slow or absent members, and then for overload. Nothing is lost, so do not pay again."}
 	CheckpointsOverdue = Kind{"CairnCheckpointsOverdue", SeverityWarning, "Checkpoints are overdue",
 		`Run "cairn chain checkpoint --all", and look for overload.`}
 	ArchiveLag = Kind{"CairnArchiveLag", SeverityWarning, "History is not archived",
@@ -66,6 +72,8 @@ var (
 		"Free disk space, or raise memory_limit and restart."}
 	NodeBehind = Kind{"CairnNodeBehind", SeverityWarning, "Behind",
 		"Check the node's peer connections, then its CPU and disk."}
+	MemberSlow = Kind{"CairnMemberSlow", SeverityWarning, "Slow",
+		"Relieve or replace the named resource. The member delays its own terms and clients, and every batch that needs its vote."}
 	JoinStalled = Kind{"CairnNodeNotReady", SeverityWarning, "Start makes no progress",
 		`Start the peers that it waits for, and check its peer connections with "cairn doctor --config FILE".`}
 	NodeWarning = Kind{"CairnNodeWarning", SeverityWarning, "Warning",
@@ -79,8 +87,8 @@ var (
 // kindsByUrgency descends in severity, and has a cause before its effects.
 var kindsByUrgency = []Kind{
 	PartitionStalled, CertifiedTimeAhead, DeliveryStalled, Equivocation, DuplicateKey, DiskFull, StorageFailed, PartitionStopped, ChainsStopped, ChainsRefused,
-	HistoryMissing, NodeDown, AdmissionThrottled, JoinStalled, NodeBehind, MarginLost, ArchiveLag, CheckpointsOverdue, NodeWarning,
-	PlannedOutage, Draining, Joining,
+	HistoryMissing, NodeDown, AdmissionThrottled, JoinStalled, NodeBehind, MemberSlow, MarginLost, SettlementSlow, ArchiveLag,
+	CheckpointsOverdue, NodeWarning, PlannedOutage, Draining, Joining,
 }
 
 // Problem is everything of one Kind about one subject.

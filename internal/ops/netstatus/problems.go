@@ -57,6 +57,7 @@ func (s *Survey) ListProblems() health.Problems {
 	for index := range s.Nodes {
 		s.addNodeProblems(&problems, &s.Nodes[index], reservations)
 	}
+	s.addSlowMembers(&problems)
 	// Without any quorum every node is behind, which says nothing about that node.
 	if !slices.ContainsFunc(summaries, func(summary PartitionSummary) bool { return summary.HasQuorum }) {
 		problems = slices.DeleteFunc(problems, func(problem health.Problem) bool { return problem.Kind == health.NodeBehind })
@@ -120,6 +121,7 @@ func (s *Survey) addPartitionProblems(problems *health.Problems, summary *Partit
 	if !summary.HasQuorum {
 		return
 	}
+	s.addSlowSettlement(problems, partition)
 	if voterCount := s.countRemainingVoters(partition, nil); voterCount < s.Committee.Quorum() {
 		problems.AddCause(health.DeliveryStalled, "", "partition %d: a stopped or refused chain has %d voters, and its payments need %d",
 			partition, voterCount, s.Committee.Quorum())

@@ -25,6 +25,35 @@ func reserveOutage(survey *Survey, subjectIndex int, holderIndexes ...int) {
 	}
 }
 
+func TestSlowMemberIsNamedWithItsResource(t *testing.T) {
+	survey := newHealthySurvey(7)
+	for index := range 5 { // The other two have no measurements.
+		status := getPartition(survey, index)
+		status.LogWriteUs, status.ComputationUs = 1000, 20_000
+	}
+	getPartition(survey, 0).LogWriteUs, getPartition(survey, 0).ComputationUs = 12_000, 60_000
+	require.Empty(t, survey.ListProblems())
+
+	getPartition(survey, 1).LogWriteUs = 30_000
+	getPartition(survey, 2).ComputationUs = 90_000
+	survey.Nodes[2].Status.Cpu = &cairnv1.CpuStatus{Cores: 4, ProcessCores: 1.5, BusyShare: 0.99, StolenShare: 0.5}
+	problems := survey.ListProblems()
+	require.Len(t, problems, 2)
+	require.Equal(t, []string{survey.Nodes[1].Node.Name, survey.Nodes[2].Node.Name}, []string{problems[0].Subject, problems[1].Subject})
+	require.Equal(t, []string{"disk: in partition 0, a log write takes 30.0 ms, and 1.0 ms on the median member"}, problems[0].Causes)
+	require.Equal(t, []string{"CPU: in partition 0, a batch takes 90.0 ms, and 20.0 ms on the median member; " +
+		"the node uses 1.5 of 4 cores, and its CPUs are 99% busy, with 50% lost to other guests"}, problems[1].Causes)
+}
+
+func TestSettlementIsSlowOnlyIfMostMembersSeeIt(t *testing.T) {
+	survey := newHealthySurvey(7)
+	for index := range 4 {
+		require.Empty(t, survey.ListProblems())
+		getPartition(survey, index).Traffic = &cairnv1.TrafficStatus{LateShare: 0.02}
+	}
+	require.Equal(t, health.SettlementSlow, survey.ListProblems()[0].Kind)
+}
+
 func TestListProblems(t *testing.T) {
 	const archiveIndex = 7
 	setLedger := func(ledger *cairnv1.LedgerStatus) func(*Survey) {

@@ -603,6 +603,8 @@ type TrafficStatus struct {
 	// The credits by time since the timestamp in their operation ID. The last
 	// bucket has no upper bound.
 	LatencyCounts []uint64 `protobuf:"varint,3,rep,packed,name=latency_counts,json=latencyCounts,proto3" json:"latency_counts,omitempty"`
+	// The part of the credits, from 0 to 1, that took more than 1 s in most of the last 8 seconds.
+	LateShare     float64 `protobuf:"fixed64,60,opt,name=late_share,json=lateShare,proto3" json:"late_share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -656,6 +658,13 @@ func (x *TrafficStatus) GetLatencyCounts() []uint64 {
 		return x.LatencyCounts
 	}
 	return nil
+}
+
+func (x *TrafficStatus) GetLateShare() float64 {
+	if x != nil {
+		return x.LateShare
+	}
+	return 0
 }
 
 // LogStatus describes the batches that a node stores.
@@ -1630,11 +1639,13 @@ const file_cairn_v1_status_proto_rawDesc = "" +
 	"\x0erecovery_cause\x18F \x01(\tR\rrecoveryCause\x12 \n" +
 	"\flog_write_us\x18< \x01(\x03R\n" +
 	"logWriteUs\x12%\n" +
-	"\x0ecomputation_us\x18= \x01(\x03R\rcomputationUs\"|\n" +
+	"\x0ecomputation_us\x18= \x01(\x03R\rcomputationUs\"\x9b\x01\n" +
 	"\rTrafficStatus\x12\x18\n" +
 	"\acredits\x18\x01 \x01(\x04R\acredits\x12*\n" +
 	"\x11latency_bounds_ms\x18\x02 \x03(\x04R\x0flatencyBoundsMs\x12%\n" +
-	"\x0elatency_counts\x18\x03 \x03(\x04R\rlatencyCounts\"\xc4\x03\n" +
+	"\x0elatency_counts\x18\x03 \x03(\x04R\rlatencyCounts\x12\x1d\n" +
+	"\n" +
+	"late_share\x18< \x01(\x01R\tlateShare\"\xc4\x03\n" +
 	"\tLogStatus\x12,\n" +
 	"\x12first_batch_height\x18\x01 \x01(\x04R\x10firstBatchHeight\x12*\n" +
 	"\x11last_batch_height\x18\x02 \x01(\x04R\x0flastBatchHeight\x122\n" +

@@ -23,6 +23,15 @@ tests:
       - {series: 'cairn_warning{job="cairn",instance="b",kind="resources"}', values: 0+0x60}
       - {series: 'cairn_warning{job="cairn",instance="b",kind="duplicate_key"}', values: 0+0x60}
       - {series: 'cairn_warning{job="cairn",instance="b",kind="nodes_file"}', values: 0+0x60}
+      - {series: 'cairn_settlement_seconds_bucket{job="cairn",instance="a",partition="0",le="1.0"}', values: 0+1000x60}
+      - {series: 'cairn_settlement_seconds_bucket{job="cairn",instance="a",partition="0",le="2.5"}', values: 0+1000x60}
+      - {series: 'cairn_settlement_seconds_bucket{job="cairn",instance="a",partition="0",le="+Inf"}', values: 0+1000x60}
+      - {series: 'cairn_voting{job="cairn",instance="c",partition="1"}', values: 1+0x60}
+      - {series: 'cairn_typical_work_seconds{job="cairn",instance="c",partition="1",resource="disk"}', values: 0.002+0x60}
+      - {series: 'cairn_voting{job="cairn",instance="d",partition="1"}', values: 1+0x60}
+      - {series: 'cairn_typical_work_seconds{job="cairn",instance="d",partition="1",resource="disk"}', values: 0.002+0x60}
+      - {series: 'cairn_voting{job="cairn",instance="e",partition="1"}', values: 1+0x60}
+      - {series: 'cairn_typical_work_seconds{job="cairn",instance="e",partition="1",resource="disk"}', values: 0.015+0x60}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 45m
@@ -50,6 +59,15 @@ tests:
       - {series: 'cairn_warning{job="cairn",instance="b",kind="resources"}', values: 1+0x60}
       - {series: 'cairn_warning{job="cairn",instance="b",kind="duplicate_key"}', values: 1+0x60}
       - {series: 'cairn_warning{job="cairn",instance="b",kind="nodes_file"}', values: 1+0x60}
+      - {series: 'cairn_settlement_seconds_bucket{job="cairn",instance="a",partition="0",le="1.0"}', values: 0+950x60}
+      - {series: 'cairn_settlement_seconds_bucket{job="cairn",instance="a",partition="0",le="2.5"}', values: 0+1000x60}
+      - {series: 'cairn_settlement_seconds_bucket{job="cairn",instance="a",partition="0",le="+Inf"}', values: 0+1000x60}
+      - {series: 'cairn_voting{job="cairn",instance="c",partition="1"}', values: 1+0x60}
+      - {series: 'cairn_typical_work_seconds{job="cairn",instance="c",partition="1",resource="disk"}', values: 0.002+0x60}
+      - {series: 'cairn_voting{job="cairn",instance="d",partition="1"}', values: 1+0x60}
+      - {series: 'cairn_typical_work_seconds{job="cairn",instance="d",partition="1",resource="disk"}', values: 0.002+0x60}
+      - {series: 'cairn_voting{job="cairn",instance="e",partition="1"}', values: 1+0x60}
+      - {series: 'cairn_typical_work_seconds{job="cairn",instance="e",partition="1",resource="disk"}', values: 0.02+0x60}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 45m
@@ -72,3 +90,5 @@ tests:
           - {labels: '{alertname="CairnAdmissionThrottled"}', value: 1}
           - {labels: '{alertname="CairnDuplicateKey"}', value: 1}
           - {labels: '{alertname="CairnNodeWarning"}', value: 1}
+          - {labels: '{alertname="CairnSettlementSlow"}', value: 1}
+          - {labels: '{alertname="CairnMemberSlow"}', value: 1}
