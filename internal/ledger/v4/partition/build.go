@@ -35,7 +35,7 @@ type Input struct {
 type Limits struct {
 	// Bytes bounds the encoded arrivals, and likewise the messages from the inbox and the operations. The first of each always fits.
 	Bytes int
-	// InboxMessages bounds the messages that are taken from the inbox.
+	// InboxMessages bounds the messages that are taken from the inbox. If it is negative, none are.
 	InboxMessages int
 	// Checkpoints bounds the checkpoints that are due or requested.
 	Checkpoints int
