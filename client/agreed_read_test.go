@@ -59,11 +59,11 @@ func (n *distantNode) GetRecord(_ context.Context, request *cairnv1.GetRecordReq
 	return &cairnv1.GetRecordResponse{Position: position, Value: fmt.Append(nil, position.BatchHeight)}, nil
 }
 
-func (n *distantNode) GetChannels(ctx context.Context, request *cairnv1.GetChannelsRequest) (*cairnv1.GetChannelsResponse, error) {
+func (n *distantNode) GetPosition(ctx context.Context, request *cairnv1.GetPositionRequest) (*cairnv1.GetPositionResponse, error) {
 	if n.isPaused {
 		<-ctx.Done()
 	}
-	return &cairnv1.GetChannelsResponse{Position: n.readPosition(PartitionID(request.Partition), request.Options.MinBatchHeight)}, nil
+	return &cairnv1.GetPositionResponse{Position: n.readPosition(PartitionID(request.Partition), request.Options.MinBatchHeight)}, nil
 }
 
 // newDistantConfig has a dead member and three that serve nodes.

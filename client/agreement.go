@@ -4,10 +4,8 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
-	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -169,7 +167,6 @@ func (c *Client) readChains(ctx context.Context, partition PartitionID, ids []Ch
 			return answer, err
 		}
 		var answers []chainAnswer
-		startedAt, unsignedCount := time.Now(), 0
 		for answer := range nodepool.CallKeys(ctx, c.listCandidates(partition, options.Validator), max(requiredCount, 1), nodepool.ReadHedgeDelay, invoke) {
 			if answer.Err != nil {
 				return nil, answer.Err
@@ -184,12 +181,6 @@ func (c *Client) readChains(ctx context.Context, partition PartitionID, ids []Ch
 			answers = append(answers, answer.Value)
 			if page, err := c.mergeChainAnswers(answers, attesters.countRequired()); page != nil || err != nil {
 				return page, err
-			}
-			if answer.Value.page != nil && answer.Value.attester.IsZero() && !answer.Key.IsZero() {
-				unsignedCount++
-			}
-			if unsignedCount >= requiredCount && !c.LatestEpoch().HasVersion(protocol.Version2) {
-				return c.readUnattestedChains(ctx, partition, startedAt, invoke)
 			}
 		}
 		return nil, newProofError("the state of chain %d is attested by fewer than %d members of the current committee", ids[0], attesters.countRequired())

@@ -10,7 +10,6 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
@@ -119,41 +118,4 @@ func TestClientOfArchivesNeedsAllOfThem(t *testing.T) {
 	config.Nodes = config.Nodes[1:]
 	_, err = newTestClient(t, config).GetChain(t.Context(), 1, ReadOptions{})
 	require.ErrorIs(t, err, ErrUnknownChain)
-}
-
-// version1Node returns receipt for its operation, whatever the options, and reports every other one as expired.
-type version1Node struct {
-	discoverableNode
-	receipt *cairnv1.Receipt
-}
-
-func (n *version1Node) GetPayment(_ context.Context, request *cairnv1.GetPaymentRequest) (*cairnv1.GetPaymentResponse, error) {
-	if request.Id != n.receipt.Id {
-		return nil, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_EXPIRED, "scripted").BuildStatus()
-	}
-	return &cairnv1.GetPaymentResponse{Receipt: n.receipt}, nil
-}
-
-func TestNodesOfVersion1ProvePaymentsButNoExpiry(t *testing.T) {
-	expired, operation := answerWithError(cairnv1.ErrorReason_ERROR_REASON_EXPIRED), NewSetRecord(1, []byte("key"), []byte("value"))
-	node := &version1Node{discoverableNode: discoverableNode{scriptedNode: scriptedNode{answer: expired}, confirm: expired}}
-	config := newScriptedConfig(t, node)
-	config.TrustNodes, config.Genesis.Committee.ProtocolVersion = false, protocol.Version1
-	config.Nodes[1].Key, config.Nodes[2].Key = config.Nodes[2].Key, config.Nodes[1].Key // No attestation is valid.
-	committee := newScriptedCommittee(config.Genesis)
-	block := protocol.Block{Chain: 1, Height: 1, Operations: []protocol.ExecutedOperation{{Operation: *operation, Result: protocol.ResultApplied}}}
-	header := protocol.Header{Partition: committee.Network.PartitionOf(1), Height: 1}
-	proof := committee.CertifyBatch(header, &protocol.Body{Blocks: []protocol.Block{block}}).ProveBlock(0)
-	node.receipt = &cairnv1.Receipt{Version: 1, NetworkId: committee.Network.ID.String(), Sender: 1, Id: operation.ID.String(), Blocks: [][]byte{codec.Encode(proof)}}
-	c := newTestClient(t, config)
-	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-	defer cancel()
-	_, err := c.GetPayment(ctx, 1, operation.ID)
-	assert.NoError(t, err)
-	_, err = c.GetPayment(ctx, 1, NewOperationID())
-	assert.True(t, cairnv1.ConvertError(err).GetRetryable(), err)
-	ctx, cancel = context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
-	result, err := c.Submit(ctx, newTestTransfer(), SubmitOptions{})
-	assert.Equal(t, StatusUnknown, result.Status, err)
 }

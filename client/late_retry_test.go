@@ -2,8 +2,6 @@ package client
 
 import (
 	"context"
-	"net/http"
-	"net/http/httptest"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -12,7 +10,6 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
@@ -37,36 +34,6 @@ func TestLateRetryReportsTheExpiryThatHistoryProves(t *testing.T) {
 		result, err := newConfirmingClient(t, node).Submit(t.Context(), operation, SubmitOptions{})
 		require.Equal(t, StatusExpired, result.Status, err)
 	}
-}
-
-func TestLateRetryInVersion2BelievesOnlyNodesThatProveExpiries(t *testing.T) {
-	node := &forgetfulNode{}
-	node.answer = answerWithError(cairnv1.ErrorReason_ERROR_REASON_OUTCOME_UNKNOWN)
-	config := newScriptedConfig(t, node)
-	config.TrustNodes, config.Genesis.Committee.ProtocolVersion = false, protocol.Version2
-	result, err := newTestClient(t, config).Submit(t.Context(), newTestTransfer(), SubmitOptions{})
-	require.Equal(t, StatusExpired, result.Status, err)
-
-	// A node of the previous release does not know the field.
-	dropField := connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
-		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-			if lookup, ok := request.Any().(*cairnv1.GetPaymentRequest); ok {
-				lookup.AttestProvenExpiry = false
-			}
-			return next(ctx, request)
-		}
-	})
-	config.Nodes = config.Nodes[1:2]
-	attester := nodepool.NewAttester(config.Genesis.Network().ID, protocoltest.NewSigner(config.Nodes[0].Name))
-	_, handler := cairnv1.NewCairnServiceHandler(node, connect.WithInterceptors(dropField, attester))
-	server := httptest.NewUnstartedServer(handler)
-	server.Config.Protocols = new(http.Protocols)
-	server.Config.Protocols.SetUnencryptedHTTP2(true)
-	server.Start()
-	t.Cleanup(server.Close)
-	config.Nodes[0].Address = server.URL
-	result, err = newTestClient(t, config).Submit(t.Context(), newTestTransfer(), SubmitOptions{})
-	require.Equal(t, StatusUnknown, result.Status, err)
 }
 
 // overloadedNode confirms results, but never finishes a download or a lookup.

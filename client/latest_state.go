@@ -2,39 +2,12 @@ package client
 
 import (
 	"context"
-	"time"
 
-	"github.com/corvane-pay/cairn/internal/async"
-	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
 // Without attestations, only the batches themselves show that a chain has no later block.
-
-// readUnattestedChains is readChains for nodes that sign no answer, as those that know only protocol version 1. It needs a
-// position that follows every batch certified before startedAt, whose timestamps can lead this machine's clock by the skew bound.
-func (c *Client) readUnattestedChains(ctx context.Context, partition PartitionID, startedAt time.Time,
-	invoke func(context.Context, *nodepool.Endpoint) (chainAnswer, error),
-) (*cairnv1.GetChainsResponse, error) {
-	minTime := startedAt.Add(c.network.MaxClockSkew)
-	async.Sleep(ctx, time.Until(minTime))
-	return nodepool.Call(ctx, c.pool.ListCandidates(partition), nodepool.WaitHedgeDelay,
-		func(ctx context.Context, endpoint *nodepool.Endpoint) (*cairnv1.GetChainsResponse, error) {
-			for deadline := time.Now().Add(c.network.MaxClockSkew); ; async.Sleep(ctx, reconnectDelay) {
-				switch answer, err := invoke(ctx, endpoint); {
-				case err != nil:
-					return nil, err
-				case answer.page == nil:
-					return nil, newProofError("unattested denial: %v", answer.unknownChain)
-				case answer.page.Position.TimestampMs > minTime.UnixMilli():
-					return answer.page, c.checkLatestStates(ctx, partition, &endpoint.Key, answer.page)
-				case time.Now().After(deadline):
-					return nil, newProofError("the unattested state is from %d ms, expected a time after %d ms", answer.page.Position.TimestampMs, minTime.UnixMilli())
-				}
-			}
-		})
-}
 
 // checkLatestStates returns nil if the batches of source prove that each chain of page,
 // which has passed verifyChainPage, has no later block up to the page's position.

@@ -19,11 +19,11 @@ type laggingReadNode struct {
 	committee *protocoltest.Committee
 }
 
-func (n *laggingReadNode) GetChannels(_ context.Context, request *cairnv1.GetChannelsRequest) (*cairnv1.GetChannelsResponse, error) {
+func (n *laggingReadNode) GetPosition(_ context.Context, request *cairnv1.GetPositionRequest) (*cairnv1.GetPositionResponse, error) {
 	height := max(5, request.Options.MinBatchHeight)
 	certificate := n.committee.CertifyBatch(protocol.Header{Partition: PartitionID(request.Partition), Height: BatchHeight(height)}, &protocol.Body{}).Certificate
 	position := &cairnv1.Position{BatchHeight: height, TimestampMs: int64(certificate.Header.Timestamp), Certificate: codec.Encode(certificate)}
-	return &cairnv1.GetChannelsResponse{Position: position}, nil
+	return &cairnv1.GetPositionResponse{Position: position}, nil
 }
 
 func (n *laggingReadNode) GetBlock(context.Context, *cairnv1.GetBlockRequest) (*cairnv1.GetBlockResponse, error) {

@@ -126,19 +126,11 @@ type lookupAnswer struct {
 
 func (c *Client) lookUpPayment(ctx context.Context, endpoint *nodepool.Endpoint, request *cairnv1.GetPaymentRequest) (lookupAnswer, error) {
 	response, attester, err := callAttested(ctx, c, endpoint, request, cairnv1.CairnServiceClient.GetPayment)
-	if response.GetReceipt().GetVersion() == receipt.VersionBlocks && !request.DiscloseBlocks && !c.LatestEpoch().HasVersion(protocol.Version2) {
-		// A node that knows only protocol version 1 ignores the option, where a later one refuses the request.
-		err = cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_INVALID_REQUEST,
-			"protocol version 1 cannot prove one leg alone: ask for whole blocks with DiscloseBlocks (--disclose-blocks), which reveal other payments")
-	}
 	if failure := cairnv1.ConvertError(err); failure.Is(ErrExpired) || failure.Is(ErrNotFound) {
 		// The attestation covers the reason, from which the effect follows.
 		return lookupAnswer{absence: endpoint.WrapError(cairnv1.NewError(failure.Reason, "%v", failure)), attester: attester}, nil
 	}
 	if cairnv1.ConvertError(err).Is(ErrInvalidRequest) {
-		if !c.LatestEpoch().HasVersion(protocol.Version2) { // The node may attest nothing, and this answer claims nothing about the ledger.
-			attester = cmp.Or(attester, endpoint.Key)
-		}
 		return lookupAnswer{rejection: endpoint.WrapError(err), attester: attester}, nil
 	}
 	if err != nil || c.config.TrustNodes {

@@ -24,15 +24,15 @@ type oldScopeNode struct {
 	remainingDenials atomic.Int64
 }
 
-func (n *oldScopeNode) GetChannels(context.Context, *cairnv1.GetChannelsRequest) (*cairnv1.GetChannelsResponse, error) {
+func (n *oldScopeNode) GetPosition(context.Context, *cairnv1.GetPositionRequest) (*cairnv1.GetPositionResponse, error) {
 	if n.remainingDenials.Add(-1) >= 0 {
 		return nil, newDeniedError()
 	}
-	return &cairnv1.GetChannelsResponse{}, nil
+	return &cairnv1.GetPositionResponse{}, nil
 }
 
 func (n *oldScopeNode) StreamBatches(ctx context.Context, _ *cairnv1.StreamBatchesRequest, _ *connect.ServerStream[cairnv1.StreamBatchesResponse]) error {
-	_, err := n.GetChannels(ctx, nil)
+	_, err := n.GetPosition(ctx, nil)
 	return err
 }
 

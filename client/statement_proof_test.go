@@ -77,8 +77,8 @@ func (n *certifiedNode) getPosition() *cairnv1.Position {
 	return &cairnv1.Position{BatchHeight: lastBatchHeight - n.lag, TimestampMs: int64(certificate.Header.Timestamp), Certificate: codec.Encode(certificate)}
 }
 
-func (n *certifiedNode) GetChannels(context.Context, *cairnv1.GetChannelsRequest) (*cairnv1.GetChannelsResponse, error) {
-	return &cairnv1.GetChannelsResponse{Position: n.getPosition()}, nil
+func (n *certifiedNode) GetPosition(context.Context, *cairnv1.GetPositionRequest) (*cairnv1.GetPositionResponse, error) {
+	return &cairnv1.GetPositionResponse{Position: n.getPosition()}, nil
 }
 
 func (n *certifiedNode) GetChain(context.Context, *cairnv1.GetChainRequest) (*cairnv1.GetChainResponse, error) {
@@ -299,29 +299,6 @@ func TestStatementOfTheOnlyReachableArchiveIsComparedWithTheBlocks(t *testing.T)
 			rowCount, err := countStatementRows(t, config, test.fromMs, test.toMs)
 			require.Equal(t, test.expectedRowCount < 0, err != nil, "error: %v", err)
 			require.Equal(t, max(test.expectedRowCount, 0), rowCount)
-		})
-	}
-}
-
-func TestUnattestedStateOfVersion1NeedsTheLaterBatches(t *testing.T) {
-	for name, test := range map[string]struct {
-		stateHeight uint64
-		age         time.Duration
-		isAccepted  bool
-	}{
-		"latest state": {age: -time.Hour, isAccepted: true},
-		"old state":    {age: -time.Hour, stateHeight: 40},
-		"old position": {age: time.Hour},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			node := &certifiedNode{stateHeight: test.stateHeight}
-			config := newScriptedConfig(t, node)
-			config.TrustNodes, config.Genesis.Committee.ProtocolVersion, config.Genesis.MaxClockSkew = false, protocol.Version1, 100*time.Millisecond
-			config.Nodes[1].Key, config.Nodes[2].Key = config.Nodes[2].Key, config.Nodes[1].Key // No attestation is valid.
-			node.certifyBatches(config.Genesis, protocol.NewTimestamp(time.Now().Add(-test.age)))
-			_, err := newTestClient(t, config).GetChain(t.Context(), 1, ReadOptions{})
-			require.Equal(t, test.isAccepted, err == nil, "error: %v", err)
 		})
 	}
 }

@@ -156,11 +156,11 @@ type openPeriodNode struct {
 	onProposal func()
 }
 
-func (n *openPeriodNode) GetChannels(ctx context.Context, request *cairnv1.GetChannelsRequest) (*cairnv1.GetChannelsResponse, error) {
+func (n *openPeriodNode) GetPosition(ctx context.Context, request *cairnv1.GetPositionRequest) (*cairnv1.GetPositionResponse, error) {
 	if request.Options.AllowStale {
 		n.onProposal()
 	}
-	return n.distant.GetChannels(ctx, request)
+	return n.distant.GetPosition(ctx, request)
 }
 
 func (n *openPeriodNode) StreamStatement(ctx context.Context, request *cairnv1.StreamStatementRequest, stream *connect.ServerStream[cairnv1.StreamStatementResponse]) error {

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"slices"
 	"sync/atomic"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
@@ -204,9 +203,6 @@ func (s *submission) confirmCredits() {
 	methods := []func() (*cairnv1.SubmitResult, error){func() (*cairnv1.SubmitResult, error) { return s.confirmAnswer(true) }}
 	if s.isLargeTransfer() {
 		methods = append(methods, s.lookUpLegs)
-	}
-	if s.needsBlockProof() {
-		slices.Reverse(methods)
 	}
 	for _, findAnswer := range methods {
 		if answer, err := findAnswer(); err == nil && (answer.Error == nil || answer.Error.Is(ErrConflict)) {

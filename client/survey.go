@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
-	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -55,9 +54,6 @@ func (c *Client) runSurvey(ctx context.Context, partition PartitionID) (height u
 		response, attester, err := c.fetchCurrentPosition(ctx, endpoint, partition)
 		if err == nil && !c.config.TrustNodes {
 			_, err = c.verifyPosition(ctx, response.Position, partition, 0)
-		}
-		if attester.IsZero() && (c.isConfigured(endpoint.Key) || !c.LatestEpoch().HasVersion(protocol.Version3)) {
-			attester = endpoint.Key // Before version 3, a node may not attest its height.
 		}
 		return report{response.GetPosition().GetBatchHeight(), attester}, err
 	}

@@ -3,9 +3,11 @@ package client
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -16,8 +18,8 @@ type laggingRelayNode struct {
 	partition PartitionID
 }
 
-func (*laggingRelayNode) GetChannels(_ context.Context, request *cairnv1.GetChannelsRequest) (*cairnv1.GetChannelsResponse, error) {
-	return &cairnv1.GetChannelsResponse{Position: &cairnv1.Position{BatchHeight: max(5, request.Options.MinBatchHeight)}}, nil
+func (*laggingRelayNode) GetPosition(_ context.Context, request *cairnv1.GetPositionRequest) (*cairnv1.GetPositionResponse, error) {
+	return &cairnv1.GetPositionResponse{Position: &cairnv1.Position{BatchHeight: max(5, request.Options.MinBatchHeight)}}, nil
 }
 
 func (n *laggingRelayNode) GetPayment(_ context.Context, request *cairnv1.GetPaymentRequest) (*cairnv1.GetPaymentResponse, error) {
@@ -59,11 +61,11 @@ type unreadyNode struct {
 	isStale bool
 }
 
-func (n *unreadyNode) GetChannels(_ context.Context, request *cairnv1.GetChannelsRequest) (*cairnv1.GetChannelsResponse, error) {
+func (n *unreadyNode) GetPosition(_ context.Context, request *cairnv1.GetPositionRequest) (*cairnv1.GetPositionResponse, error) {
 	if !request.Options.AllowStale {
 		return nil, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_READY, "scripted").BuildStatus()
 	}
-	return &cairnv1.GetChannelsResponse{Position: &cairnv1.Position{BatchHeight: 7, Stale: n.isStale}}, nil
+	return &cairnv1.GetPositionResponse{Position: &cairnv1.Position{BatchHeight: 7, Stale: n.isStale}}, nil
 }
 
 func TestSurveyCountsADrainedMemberButNoStaleOne(t *testing.T) {
@@ -77,6 +79,24 @@ func TestSurveyCountsADrainedMemberButNoStaleOne(t *testing.T) {
 		} else {
 			require.NoError(t, err)
 			require.EqualValues(t, 8, height)
+		}
+	}
+}
+
+func TestSurveyCountsNoUnattestedHeight(t *testing.T) {
+	for _, version := range []uint32{protocol.Version2, protocol.Version3} {
+		for _, isImpostor := range []bool{false, true} {
+			node := &certifiedNode{}
+			config := newScriptedConfig(t, node)
+			addScriptedMember(t, &config, node)
+			config.TrustNodes, config.DisableDiscovery = false, false
+			config.Genesis.Committee.ProtocolVersion = version
+			if isImpostor {
+				config.Nodes[1].Key, config.Nodes[2].Key = config.Nodes[2].Key, config.Nodes[1].Key
+			}
+			node.certifyBatches(config.Genesis, protocol.NewTimestamp(time.Now()))
+			_, err := newTestClient(t, config).runSurvey(t.Context(), config.Genesis.Network().PartitionOf(1))
+			require.Equal(t, isImpostor, err != nil, "version %d: %v", version, err)
 		}
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
-	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -127,15 +126,10 @@ func (s *submission) confirmExpiry() (*cairnv1.SubmitResult, error) {
 	return nil, nil
 }
 
-// needsBlockProof reports a repetition that the validators may mistake for another operation with its ID, as they can before protocol version 3.
-func (s *submission) needsBlockProof() bool {
-	return s.answer.RetryHint && !s.client.LatestEpoch().HasVersion(protocol.Version3)
-}
-
 // confirmInOverload returns the outcome that f+1 validators confirm, or nil. A group costs them
 // two calls for 500 results, where proofs and lookups would cost several calls for each.
 func (s *submission) confirmInOverload(isOverloaded bool) *cairnv1.SubmitResult {
-	if !isOverloaded || s.answer.Error != nil || s.needsBlockProof() {
+	if !isOverloaded || s.answer.Error != nil {
 		return nil
 	}
 	if confirmed, err := s.confirmAnswer(true); err == nil && confirmed.Error == nil {
@@ -150,7 +144,7 @@ func (s *submission) verifyBlocks(hasOverloadBegun func() bool) error {
 		return nil
 	}
 	return s.client.runInSlot(s.ctx, s.client.proofSlots, s.estimateProofBytes(), func(ctx context.Context) error {
-		if hasOverloadBegun() && s.answer.Error == nil && !s.needsBlockProof() {
+		if hasOverloadBegun() && s.answer.Error == nil {
 			return ErrOverloaded
 		}
 		err := s.checkProofs(ctx)
@@ -187,26 +181,10 @@ func (s *submission) lookUpAnswer() (answer *cairnv1.SubmitResult, err error) {
 			return answer, nil
 		}
 	}
-	if errors.Is(err, ErrExpired) && s.isExpiryProven() {
+	if errors.Is(err, ErrExpired) {
 		return &cairnv1.SubmitResult{Error: cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_EXPIRED, "%v", err)}, nil
 	}
 	return answer, err
-}
-
-// isExpiryProven reports whether the expiry that a lookup has returned permits a new ID. Before version 3, members may be
-// of a release that attests a single archive's claim. Those cannot attest a request with AttestProvenExpiry.
-func (s *submission) isExpiryProven() bool {
-	c := s.client
-	if c.LatestEpoch().HasVersion(protocol.Version3) {
-		return true
-	}
-	request := &cairnv1.GetPaymentRequest{
-		Sender: new(uint64(s.operation.Chain)), Id: s.operation.ID.String(), IncludeReceipt: true, DiscloseBlocks: true, AttestProvenExpiry: true,
-	}
-	return !c.config.TrustNodes && errors.Is(s.runLookup(metadataTimeout, func(ctx context.Context) error {
-		_, err := c.findPayment(ctx, request)
-		return err
-	}), ErrExpired)
 }
 
 // fetchPayment is getPaymentStatus for the operation. A pruned block can still come from an archive that only the

@@ -1502,8 +1502,8 @@ components:
           type: boolean
           title: indirect
           description: |-
-            The answer depends on what another validator or an archive reported without a
-             proof, so it is no independent confirmation.
+            Only a node of 0e0bb7a sets it: the answer depends on what another validator
+             reported without a proof, so it is no independent confirmation.
       title: CreditResult
       additionalProperties: false
       description: CreditResult answers one CreditQuery.
@@ -1846,7 +1846,7 @@ components:
             - string
           title: max_channel_backlog
           format: int64
-          description: The answering node's replica.max_channel_backlog. Earlier releases leave it 0.
+          description: The answering node's replica.max_channel_backlog.
       title: GetChannelsResponse
       additionalProperties: false
     cairn.v1.GetNetworkRequest:
@@ -1950,10 +1950,6 @@ components:
           title: first_epoch
           format: int64
           description: The earliest trust root from which the receipt must verify. 0 is genesis.
-        attestProvenExpiry:
-          type: boolean
-          title: attest_proven_expiry
-          description: Changes only the attestation. A node that covers it passes on no expiry that an archive has not proven.
         routing:
           title: routing
           description: Applies to the search for each block.
@@ -4060,5 +4056,5 @@ security: []
 tags:
   - name: cairn.v1.CairnService
     description: |-
-      CairnService is the client API. Every node serves all of it, and forwards what
-       it cannot answer to a node that hosts the partition.
+      CairnService is the client API. Every node serves all of it, and forwards a request
+       to its validator's host of the partition. If that cannot answer, the Error names other nodes.

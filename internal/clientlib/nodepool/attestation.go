@@ -74,9 +74,6 @@ func startTranscript(network protocol.Hash, nonce string, request any) (transcri
 		}
 	case *cairnv1.GetPaymentRequest:
 		t.writeLine("GetPayment %d %d %q %d", request.Routing, request.GetSender(), request.Id, request.MinBatchHeights)
-		if request.AttestProvenExpiry { // A release that trusts an archive's claim signs a transcript without this line.
-			t.writeLine("proven expiry")
-		}
 	case *cairnv1.GetChainRequest:
 		t.writeLine("GetChain %d %d %d", request.Options.GetRouting(), request.Options.GetMinBatchHeight(), request.Chain)
 		t.writeLine("stale %t", request.Options.GetAllowStale())

@@ -479,8 +479,6 @@ type GetPaymentRequest struct {
 	DiscloseBlocks bool `protobuf:"varint,6,opt,name=disclose_blocks,json=discloseBlocks,proto3" json:"disclose_blocks,omitempty"`
 	// The earliest trust root from which the receipt must verify. 0 is genesis.
 	FirstEpoch uint64 `protobuf:"varint,7,opt,name=first_epoch,json=firstEpoch,proto3" json:"first_epoch,omitempty"`
-	// Changes only the attestation. A node that covers it passes on no expiry that an archive has not proven.
-	AttestProvenExpiry bool `protobuf:"varint,11,opt,name=attest_proven_expiry,json=attestProvenExpiry,proto3" json:"attest_proven_expiry,omitempty"`
 	// Applies to the search for each block.
 	Routing       Routing `protobuf:"varint,10,opt,name=routing,proto3,enum=cairn.v1.Routing" json:"routing,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -564,13 +562,6 @@ func (x *GetPaymentRequest) GetFirstEpoch() uint64 {
 		return x.FirstEpoch
 	}
 	return 0
-}
-
-func (x *GetPaymentRequest) GetAttestProvenExpiry() bool {
-	if x != nil {
-		return x.AttestProvenExpiry
-	}
-	return false
 }
 
 func (x *GetPaymentRequest) GetRouting() Routing {
@@ -1189,7 +1180,7 @@ const file_cairn_v1_payment_proto_rawDesc = "" +
 	"\x02id\x18\x04 \x01(\tR\x02id\x12\x16\n" +
 	"\x06blocks\x18\x05 \x03(\fR\x06blocks\x12#\n" +
 	"\repoch_changes\x18\x06 \x03(\fR\fepochChanges\x12\x18\n" +
-	"\aentries\x18\a \x03(\fR\aentries\"\xe8\x02\n" +
+	"\aentries\x18\a \x03(\fR\aentries\"\xd2\x02\n" +
 	"\x11GetPaymentRequest\x12\x1b\n" +
 	"\x06sender\x18\x01 \x01(\x04H\x00R\x06sender\x88\x01\x01\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12'\n" +
@@ -1198,12 +1189,11 @@ const file_cairn_v1_payment_proto_rawDesc = "" +
 	"\x03leg\x18\x05 \x01(\rH\x01R\x03leg\x88\x01\x01\x12'\n" +
 	"\x0fdisclose_blocks\x18\x06 \x01(\bR\x0ediscloseBlocks\x12\x1f\n" +
 	"\vfirst_epoch\x18\a \x01(\x04R\n" +
-	"firstEpoch\x120\n" +
-	"\x14attest_proven_expiry\x18\v \x01(\bR\x12attestProvenExpiry\x12+\n" +
+	"firstEpoch\x12+\n" +
 	"\arouting\x18\n" +
 	" \x01(\x0e2\x11.cairn.v1.RoutingR\aroutingB\t\n" +
 	"\a_senderB\x06\n" +
-	"\x04_leg\"n\n" +
+	"\x04_legJ\x04\b\v\x10\fR\x14attest_proven_expiry\"n\n" +
 	"\x12GetPaymentResponse\x12+\n" +
 	"\apayment\x18\x01 \x01(\v2\x11.cairn.v1.PaymentR\apayment\x12+\n" +
 	"\areceipt\x18\x02 \x01(\v2\x11.cairn.v1.ReceiptR\areceipt\"\xab\x02\n" +

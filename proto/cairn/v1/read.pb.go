@@ -1348,7 +1348,7 @@ type GetChannelsResponse struct {
 	Position *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
 	// In the order of the queries.
 	States []*ChannelState `protobuf:"bytes,2,rep,name=states,proto3" json:"states,omitempty"`
-	// The answering node's replica.max_channel_backlog. Earlier releases leave it 0.
+	// The answering node's replica.max_channel_backlog.
 	MaxChannelBacklog uint64 `protobuf:"varint,3,opt,name=max_channel_backlog,json=maxChannelBacklog,proto3" json:"max_channel_backlog,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache

@@ -565,8 +565,8 @@ type CreditResult struct {
 	BatchHeight uint64 `protobuf:"varint,5,opt,name=batch_height,json=batchHeight,proto3" json:"batch_height,omitempty"`
 	// The proof of the block at block_height in canonical encoding.
 	Proof []byte `protobuf:"bytes,6,opt,name=proof,proto3" json:"proof,omitempty"`
-	// The answer depends on what another validator or an archive reported without a
-	// proof, so it is no independent confirmation.
+	// Only a node of 0e0bb7a sets it: the answer depends on what another validator
+	// reported without a proof, so it is no independent confirmation.
 	Indirect      bool `protobuf:"varint,7,opt,name=indirect,proto3" json:"indirect,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
