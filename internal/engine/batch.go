@@ -37,14 +37,14 @@ type BodyCounts struct {
 	Operations, Messages, Acks int
 }
 
-// ConsumedMessage describes a message that a block has consumed.
+// ConsumedMessage is a message with the block that has consumed it.
 type ConsumedMessage struct {
-	Kind protocol.MessageKind
-	// Leg identifies the operation that caused the message.
-	Leg protocol.LegID
-	// Recipient is the chain of the block. HasFinalRecipient reports that it was to forward the credit.
-	Recipient         protocol.ChainID
-	HasFinalRecipient bool
+	*protocol.Message
+	// Chain and BlockHeight identify the block. The height is 0 if no chain has it, because the recipient is not open.
+	Chain       protocol.ChainID
+	BlockHeight protocol.BlockHeight
+	// IsRefunded reports a credit that the block has returned to its payer.
+	IsRefunded bool
 }
 
 // BlockBody is a Body in the format of versions 1 to 3, whose blocks have their own proofs and receipts.

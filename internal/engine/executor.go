@@ -44,19 +44,19 @@ type Executor interface {
 }
 
 // BatchExecutor builds, verifies and applies the batch at NextHeight. Only Commit changes what readers see.
-// Build, VerifyEvidence and both Execute methods run outside the loop, while no other call is in progress.
+// Build and the Execute methods run outside the loop, while no other call is in progress.
 // They return an error for an epoch or a Body of a version that they do not implement.
 type BatchExecutor interface {
 	NextHeight() protocol.BatchHeight
 	// Build returns a batch with as much of input as can apply and fits, and the checkpoints that are due.
 	// It sets the fields of header that follow from input and from the batch. It leaves out chains that are not running.
 	Build(input BuildInput, header *protocol.Header) (Execution, error)
-	// VerifyEvidence checks that evidence proves the messages and acks of a proposed body. The proof
-	// holds only once the header hashes in missing are known to be certified. See StreamProvider.FetchCertificates.
-	VerifyEvidence(header *protocol.Header, body Body, evidence []byte) (missing []protocol.Hash, err error)
 	// Execute compares body, and the fields of header that Build sets, with their re-execution. A chain
 	// that is not running is taken on trust; see ListExcluded. The error wraps ErrInvalidBatch if the batch is wrong.
 	Execute(header *protocol.Header, body Body) (Execution, error)
+	// ExecuteProposal is Execute, and also checks that evidence proves the messages and acks of body. That proof holds
+	// only once the header hashes in missing are known to be certified. See StreamProvider.FetchCertificates.
+	ExecuteProposal(header *protocol.Header, body Body, evidence []byte) (execution Execution, missing []protocol.Hash, err error)
 	// ExecuteCertified is Execute, except that it may omit checks which a quorum has made. The result must not be voted for.
 	ExecuteCertified(header *protocol.Header, body Body) (Execution, error)
 	// ListExcluded returns, in order, the chains that a vote for execution must exclude now. It first executes those that

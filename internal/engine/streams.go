@@ -53,7 +53,7 @@ type StreamDestination interface {
 	Select(round protocol.Round, maxItems int, skip func(protocol.ChainID) bool) Selection
 	// ConfirmSelection reports, before HandleBatch, that body was built from selection and is committed.
 	ConfirmSelection(selection Selection, body Body)
-	// FetchCertificates finds out whether the headers that Executor.VerifyEvidence reported missing are certified.
+	// FetchCertificates finds out whether the headers that Executor.ExecuteProposal reported missing are certified.
 	// It calls done exactly once, within a bounded time, with nil if they are.
 	FetchCertificates(leader protocol.PublicKey, headerHashes []protocol.Hash, done func(error))
 	// TakeSuspicion reports whether, since the previous call, the leader has left out what it could have included.
@@ -68,7 +68,7 @@ type Selection interface {
 	CountItems() int
 	// MinimumTimestamp returns the earliest timestamp that the batch may have.
 	MinimumTimestamp() protocol.Timestamp
-	// EncodeEvidence returns the argument of Executor.VerifyEvidence for a proposal in round. It follows Build, outside the loop.
+	// EncodeEvidence returns the argument of Executor.ExecuteProposal for a proposal in round. It follows Build, outside the loop.
 	EncodeEvidence(round protocol.Round) []byte
 }
 

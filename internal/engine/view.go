@@ -15,10 +15,11 @@ type ChainReader interface {
 	// ReadCheckpoint describes the latest checkpoint of a chain. A chain that has none yet gives ErrUnknownChain.
 	ReadCheckpoint(id protocol.ChainID) (CheckpointSummary, error)
 	// TakeChainHandles identifies the versions of ids without a read of the store. It may retain ids.
-	TakeChainHandles(ids []protocol.ChainID) ChainHandles
+	// Only with needsProofs may the caller use Checkpoint.Prove.
+	TakeChainHandles(ids []protocol.ChainID, needsProofs bool) ChainHandles
 	// PeekChain is TakeChainHandles and Load for any goroutine, and waits for nothing but a Commit.
 	// It reports false instead of an error, which only those can give. It need not notice a failure or Close.
-	PeekChain(id protocol.ChainID) (view ChainView, ok bool)
+	PeekChain(id protocol.ChainID, needsProof bool) (view ChainView, ok bool)
 	// ListChains returns, in order, at most limit chain IDs starting at from.
 	ListChains(from protocol.ChainID, limit int) ([]protocol.ChainID, error)
 }
@@ -49,8 +50,8 @@ type Account interface {
 	IsOutcomeDropped(id protocol.OperationID) bool
 }
 
-// Chain is one version of a chain. It is immutable and safe for concurrent use. A read that
-// outlasts the retained savepoints can fail with ErrVersionExpired.
+// Chain is one version of a chain. It is safe for concurrent use, and immutable, except that its outcomes may
+// be those of a later batch. A read that outlasts the retained savepoints can fail with ErrVersionExpired.
 type Chain interface {
 	Account
 	ID() protocol.ChainID

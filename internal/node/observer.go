@@ -1,7 +1,7 @@
 package node
 
 import (
-	"github.com/corvane-pay/cairn/internal/ledger"
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/node/trace"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica"
@@ -37,7 +37,7 @@ func (o traceObserver) ObserveVote(partition protocol.PartitionID, vote consensu
 	}})
 }
 
-func (o traceObserver) ObserveChainState(partition protocol.PartitionID, id protocol.ChainID, state ledger.ChainState, cause error) {
+func (o traceObserver) ObserveChainState(partition protocol.PartitionID, id protocol.ChainID, state engine.ChainState, cause error) {
 	change := trace.ChainState{Partition: partition, Chain: id, State: state.String()}
 	if cause != nil {
 		change.Cause = cause.Error()

@@ -29,9 +29,9 @@ type checkpointWaiter struct {
 }
 
 // RequestCheckpoint calls done after the next certified checkpoint of a chain.
-func (r *Replica) RequestCheckpoint(id protocol.ChainID, done func(protocol.ManifestEntry, error)) {
+func (r *Replica) RequestCheckpoint(id protocol.ChainID, done func(error)) {
 	r.config.Loop.Post(func() {
-		r.addCheckpointWaiter(checkpointWaiter{chain: &id, done: func(err error) { done(protocol.ManifestEntry{}, err) }})
+		r.addCheckpointWaiter(checkpointWaiter{chain: &id, done: done})
 	})
 }
 

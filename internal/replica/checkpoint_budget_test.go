@@ -40,7 +40,7 @@ func (n *testNode) measureSettlement(duration time.Duration, afterTransfer func(
 	const transferInterval = 25 * time.Millisecond
 	c, random := n.cluster, rand.New(rand.NewPCG(n.cluster.operationCount, 0))
 	var latencies []time.Duration
-	cancel := n.Subscribe(func(batch *protocol.CertifiedBatch) {
+	cancel := n.subscribeDecoded(func(batch *protocol.CertifiedBatch) {
 		checkpointCount += len(batch.Body.Checkpoints)
 		for _, block := range batch.Body.Blocks {
 			for _, credit := range block.Consumed {
@@ -108,7 +108,7 @@ func TestQueuedRequestsOfOnePeerDoNotDelayThoseOfAnother(t *testing.T) {
 	c.nodes[1].Send(n.machine.Leader(), 0, peer.LaneReplica, encodeMessage(kindCheckpointRequest, &unknownChains))
 
 	var results []error
-	n.RequestCheckpoint(2, func(_ protocol.ManifestEntry, err error) { results = append(results, err) })
+	n.RequestCheckpoint(2, func(err error) { results = append(results, err) })
 	c.RunFor(4 * n.options.BatchInterval)
 
 	require.Equal(t, []error{nil}, results)

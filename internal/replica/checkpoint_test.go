@@ -15,11 +15,11 @@ func TestRequestsForBlockedChainLeaveCapacityForOtherCheckpoints(t *testing.T) {
 	n := c.nodes[2]
 	c.waitUntil("blocked chain", func() bool { return n.machine.IsChainBlocked(0) })
 	for range maxCheckpointRequests {
-		n.RequestCheckpoint(0, func(_ protocol.ManifestEntry, err error) { require.ErrorIs(t, err, ErrOverloaded) })
+		n.RequestCheckpoint(0, func(err error) { require.ErrorIs(t, err, ErrOverloaded) })
 	}
 	c.RunFor(time.Second)
 	var results []error
-	n.RequestCheckpoint(2, func(_ protocol.ManifestEntry, err error) { results = append(results, err) })
+	n.RequestCheckpoint(2, func(err error) { results = append(results, err) })
 	c.waitUntil("result", func() bool { return len(results) > 0 })
 	require.Equal(t, []error{nil}, results)
 }

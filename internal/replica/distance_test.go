@@ -23,7 +23,7 @@ func launchDistantCluster(t *testing.T, term time.Duration) *testCluster {
 // listBatchesUnderLoad returns the batches that follow the first second of a steady load.
 func (c *testCluster) listBatchesUnderLoad() (batches []*protocol.CertifiedBatch) {
 	c.nodes[0].offerLoad(100, time.Second)
-	c.nodes[0].Subscribe(func(batch *protocol.CertifiedBatch) { batches = append(batches, batch) })
+	c.nodes[0].subscribeDecoded(func(batch *protocol.CertifiedBatch) { batches = append(batches, batch) })
 	c.nodes[0].offerLoad(100, 4*time.Second)
 	require.NotEmpty(c.t, batches)
 	return batches

@@ -103,7 +103,7 @@ func TestMisledNodeReturnsToTheHistoryOfTheCurrentCommittee(t *testing.T) {
 			misled.restartProcess()
 			c.waitUntilReady()
 
-			batch, err := misled.ReadBatch(sharedHeight + 1)
+			batch, err := misled.readDecodedBatch(sharedHeight + 1)
 			if test.isPruned {
 				require.ErrorIs(t, err, storage.ErrPruned)
 				return
@@ -245,7 +245,7 @@ func TestPaymentFromAfterItsCommitteeRetiredIsNotKept(t *testing.T) {
 			header := shared
 			header.Height, header.ReplayFrom, header.Parent, header.Timestamp = shared.Height+1, shared.Height+1, shared.ComputeHash(), protocol.NewTimestamp(c.Now())
 			payment := members[0].submitOperation(c.newTransfer(2, 3, 0))
-			paid, err := members[0].ReadBatch(payment.Outcome.BatchHeight)
+			paid, err := members[0].readDecodedBatch(payment.Outcome.BatchHeight)
 			require.NoError(t, err)
 			forged := c.committee.CertifyBatch(header, &protocol.Body{Blocks: paid.Body.Blocks})
 			hash := forged.Certificate.Header.ComputeHash()
@@ -283,7 +283,7 @@ func TestBackdatedForkBelowTheGapOfARestoreIsNotServed(t *testing.T) {
 
 		_, err := misled.ReadBatch(forged.Height)
 		require.ErrorIs(t, err, storage.ErrCorrupt)
-		_, err = misled.ReadChainBlocks(forged.Height, 1)
+		_, err = misled.readChainBlocks(forged.Height, 1)
 		require.ErrorIs(t, err, storage.ErrCorrupt)
 		_, err = misled.ReadBatch(misled.follower.applied.Header.Height)
 		require.NoError(t, err)

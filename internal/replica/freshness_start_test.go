@@ -17,7 +17,7 @@ func TestStalenessIsReportedBeforeTheStatusShowsThatTheReplicaServes(t *testing.
 	n.status.Store(&snapshot)
 	c.RunFor(17 * time.Second)
 
-	_, isServed := n.PeekChain(0)
+	_, isServed := n.PeekChain(0, false)
 
 	require.True(t, isServed)
 	require.Error(t, n.Status().Staleness)

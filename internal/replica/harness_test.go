@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/engine/versions"
 	"github.com/corvane-pay/cairn/internal/lab/fault"
 	"github.com/corvane-pay/cairn/internal/ledger/genesis"
 	"github.com/corvane-pay/cairn/internal/node/eventloop"
@@ -94,7 +95,7 @@ func launchCommittee(t *testing.T, memberCount int, configure func(*Config), opt
 	for _, applyOption := range options {
 		applyOption(c)
 	}
-	require.NoError(t, genesis.CommitAccounts(document, genesis.IterateSlice(c.accounts)))
+	require.NoError(t, versions.CommitAccounts(document, genesis.IterateSlice(c.accounts)))
 	c.committee.Network = document.Network()
 	for _, signer := range c.committee.Members {
 		faults := fault.NewInjector(1)
@@ -136,7 +137,7 @@ func (n *testNode) restartProcess() {
 	config.Log, config.Recovered, err = storage.OpenLog(files, "/log", 4<<10, n.faults)
 	require.NoError(c.t, err)
 	config.ImportGenesis = func() error {
-		return genesis.ImportPartition(config.Genesis, 0, genesis.IterateSlice(c.accounts), config.Store)
+		return versions.ImportGenesis(config.Genesis, 0, genesis.IterateSlice(c.accounts), config.Store)
 	}
 	if c.configure != nil {
 		c.configure(&config)

@@ -28,7 +28,7 @@ func TestKnownBugPartitionConfirmsPaymentsThatALaterResumeDiscards(t *testing.T)
 	require.NoError(t, n.submitOperation(c.newTransfer(chains[0], chains[1], 0)).Err, "the bug is fixed: require that nothing is confirmed")
 
 	readWithCredit := func(height protocol.BatchHeight) (*protocol.CertifiedBatch, error) {
-		batch, err := n.ReadBatch(height)
+		batch, err := n.readDecodedBatch(height)
 		if err == nil && height == creditHeight {
 			credit := protocol.Message{Sender: chains[1], Recipient: chains[0], Sequence: 1}
 			batch = &protocol.CertifiedBatch{Certificate: batch.Certificate, Body: &protocol.Body{Blocks: []protocol.Block{{Consumed: []protocol.Message{credit}}}}}

@@ -58,7 +58,7 @@ func launchBusyCluster(t *testing.T) *busyCluster {
 // recordStates returns a map that receives the state of every chain after each batch that n applies while it serves.
 func (n *testNode) recordStates() map[protocol.BatchHeight][]chainDigest {
 	states := map[protocol.BatchHeight][]chainDigest{}
-	n.Subscribe(func(batch *protocol.CertifiedBatch) {
+	n.subscribeDecoded(func(batch *protocol.CertifiedBatch) {
 		height := batch.Certificate.Header.Height
 		for _, account := range n.cluster.accounts {
 			state, err := n.getLedger().ReadChain(account.ID)
@@ -104,8 +104,10 @@ func TestStatesEqualTheArchivesAfterACrashInEachStageOfALatePivot(t *testing.T) 
 		"half of the first pass": func(n *testNode) bool {
 			return n.startup.pivot == nil && n.Replica.engine.Progress().DownloadedBytes > 512<<10
 		},
-		"between the passes": func(n *testNode) bool { return n.Replica.engine.Progress().TotalBytes > 0 && n.Replica.engine.IsAwaitingSlot() },
-		"late pivot chosen":  func(n *testNode) bool { return n.Replica.engine.Progress().UsedLatePivot },
+		"between the passes": func(n *testNode) bool {
+			return n.Replica.engine.Progress().TotalBytes > 0 && n.Replica.engine.IsAwaitingSlot()
+		},
+		"late pivot chosen": func(n *testNode) bool { return n.Replica.engine.Progress().UsedLatePivot },
 		"log tail fetched": func(n *testNode) bool {
 			return n.Replica.engine.Progress().UsedLatePivot && n.log.NextHeight() > n.startup.pivot.Header.Height
 		},

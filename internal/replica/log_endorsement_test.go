@@ -57,7 +57,7 @@ func TestBatchBelowAGapIsServedOnlyIfAQuorumOfTheLatestCommitteeHasExtendedIt(t 
 			holder, paymentHeight, _ := restoreAcrossReplacement(t, replacedCount)
 			for range 2 {
 				_, batchErr := holder.ReadBatch(paymentHeight)
-				_, blockErr := holder.ReadChainBlocks(paymentHeight, 2)
+				_, blockErr := holder.readChainBlocks(paymentHeight, 2)
 				for _, err := range []error{batchErr, blockErr} {
 					if isServed {
 						require.NoError(t, err)

@@ -13,15 +13,11 @@ import (
 
 // ReadBatch reads a durable batch from the log or the history store. It blocks, and its error may
 // wrap storage.ErrPruned, storage.ErrCorrupt or storage.ErrNotFound.
-func (r *Replica) ReadBatch(height protocol.BatchHeight) (*protocol.CertifiedBatch, error) {
+func (r *Replica) ReadBatch(height protocol.BatchHeight) (*engine.Batch, error) {
 	if err := r.checkBatchLinked(height); err != nil {
 		return nil, err
 	}
-	batch, err := r.readBatch(height)
-	if err != nil {
-		return nil, err
-	}
-	return engine.UnwrapBatch(batch)
+	return r.readBatch(height)
 }
 
 // checkBatchLinked returns an error for a validator's batch below the gap of a restore, if a retired committee has certified
@@ -53,26 +49,28 @@ func (r *Replica) readBatch(height protocol.BatchHeight) (batch *engine.Batch, e
 	return batch, err
 }
 
-// ReadChainBlocks is ReadBatch for only the blocks of chain id, in height order.
-func (r *Replica) ReadChainBlocks(height protocol.BatchHeight, id protocol.ChainID) (proofs []*protocol.BlockProof, err error) {
+// VisitBatch is ReadBatch without decoding the body. visit must check the body against the certificate, and must not
+// retain it. If visit fails for the log's copy, it may be called again with that of a history store.
+func (r *Replica) VisitBatch(height protocol.BatchHeight, visit func(certificate *protocol.Certificate, encodedBody []byte) error) error {
 	if err := r.checkBatchLinked(height); err != nil {
-		return nil, err
-	}
-	extractBlocks := func(batch storage.LoggedBatch) error {
-		certificate, err := r.decodeLoggedCertificate(height, bytes.Clone(batch.Certificate))
-		if err == nil {
-			proofs, err = protocol.ExtractChainBlocks(certificate, batch.Body, id)
-		}
 		return err
 	}
-	if err = r.config.Log.VisitBatch(height, extractBlocks); err == nil {
-		return proofs, nil
+	visitLogged := func(batch storage.LoggedBatch) error {
+		certificate, err := r.decodeLoggedCertificate(height, bytes.Clone(batch.Certificate))
+		if err != nil {
+			return err
+		}
+		return visit(certificate, batch.Body)
+	}
+	err := r.config.Log.VisitBatch(height, visitLogged)
+	if err == nil {
+		return nil
 	}
 	stored, err := r.readStoredBatches(err, height, 1, 0)
-	if err == nil {
-		err = extractBlocks(stored[0])
+	if err != nil {
+		return err
 	}
-	return proofs, err
+	return visitLogged(stored[0])
 }
 
 // batchVisitor receives a logged batch, whose body it must check against the certificate.

@@ -21,7 +21,7 @@ func TestIdlePartitionCreditsAPaymentWithoutWaitingForAnInterval(t *testing.T) {
 	c := launchWithSpareCores(t, new(0.01))
 	c.RunFor(2 * time.Second)
 	isCredited := false
-	c.nodes[0].Subscribe(func(batch *protocol.CertifiedBatch) {
+	c.nodes[0].subscribeDecoded(func(batch *protocol.CertifiedBatch) {
 		_, creditCount := countTransfersAndCredits(batch)
 		isCredited = isCredited || creditCount > 0
 	})
@@ -51,7 +51,7 @@ func TestBatchesLengthenAsCPUTimeGetsShort(t *testing.T) {
 func TestAcksAloneWaitForOtherWork(t *testing.T) {
 	c := launchWithSpareCores(t, new(4.0))
 	var creditTime, ackTime protocol.Timestamp
-	c.nodes[0].Subscribe(func(batch *protocol.CertifiedBatch) {
+	c.nodes[0].subscribeDecoded(func(batch *protocol.CertifiedBatch) {
 		if _, creditCount := countTransfersAndCredits(batch); creditCount > 0 {
 			creditTime = batch.Certificate.Header.Timestamp
 		}

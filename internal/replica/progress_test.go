@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
 )
@@ -15,7 +16,7 @@ import (
 func TestBatchIsRecordedBeforeAClientHearsOfIt(t *testing.T) {
 	c := launchCluster(t, nil)
 	n, batchCount := c.nodes[0], 0
-	n.Subscribe(func(batch *protocol.CertifiedBatch) {
+	n.subscribeDecoded(func(batch *protocol.CertifiedBatch) {
 		batchCount++
 		require.GreaterOrEqual(t, n.progress.Record.Height, batch.Certificate.Header.Height)
 	})
@@ -35,7 +36,7 @@ func TestStatusShowsTheLostMarginBeforeAClientHearsOfABatchWithoutIt(t *testing.
 	paused.loop.Pause()
 	batchCount := 0
 	for _, n := range c.nodes {
-		n.Subscribe(func(*protocol.CertifiedBatch) {
+		n.Subscribe(func(*engine.Batch) {
 			batchCount++
 			require.True(t, n.Status().Consensus.MarginMissed)
 		})

@@ -154,7 +154,7 @@ func TestSavepointWithACorruptManifestIsRestoredFromPeers(t *testing.T) {
 func TestStoppedPartitionFailsItsPendingCheckpointRequests(t *testing.T) {
 	c := launchCluster(t, nil)
 	var results []error
-	c.nodes[0].RequestCheckpoint(0, func(_ protocol.ManifestEntry, err error) { results = append(results, err) })
+	c.nodes[0].RequestCheckpoint(0, func(err error) { results = append(results, err) })
 	c.waitUntil("pending request", func() bool { return len(c.nodes[0].checkpoints.waiters) > 0 })
 
 	c.nodes[0].faults.Set(fault.Settings{FailWrites: fault.Rule{Probability: 1}})

@@ -148,7 +148,7 @@ func TestRefillAcceptsOnlyTheHashChainOfTheLogWithValidVotes(t *testing.T) {
 			require.NoError(t, n.config.Verifier.VerifyCertificate(batch.Certificate))
 		},
 	} {
-		batch, err := n.ReadBatch(5)
+		batch, err := n.readDecodedBatch(5)
 		require.NoError(t, err)
 		alter(batch)
 		_, err = authenticateRange(&n.config, n.getTargetCertificate(), 5, []catchup.Batch{{Certificate: codec.Encode(batch.Certificate), Body: batch.Summary.Encoded}})

@@ -122,7 +122,7 @@ func TestBareQuorumWithASlowMemberKeepsItsThroughput(t *testing.T) {
 	n.offerLoad(rate, 2*time.Second)
 	followers[2].sendDelay = 150 * time.Millisecond
 	var maxLatency time.Duration
-	n.Subscribe(func(batch *protocol.CertifiedBatch) {
+	n.subscribeDecoded(func(batch *protocol.CertifiedBatch) {
 		for _, block := range batch.Body.Blocks {
 			for _, credit := range block.Consumed {
 				maxLatency = max(maxLatency, c.Now().Sub(credit.OperationID.Timestamp().Time()))

@@ -72,7 +72,7 @@ func TestHungStoreBoundsTheBytesOfQueuedSavesAndIsReported(t *testing.T) {
 	}
 	appliedBytes := 0
 	for ; height <= n.Status().AppliedHeight; height++ {
-		batch, err := n.ReadBatch(height)
+		batch, err := n.readDecodedBatch(height)
 		require.NoError(t, err)
 		appliedBytes += len(batch.Summary.Encoded)
 	}

@@ -51,8 +51,6 @@ type Status struct {
 	// Equivocations counts the conflicting proposals and votes received.
 	Equivocations     uint64
 	UnavailableChains []engine.UnavailableChain
-	// StalledEvents holds, for each congested relay, the events for stalled subscribers that count toward no limit of its outbox.
-	StalledEvents map[protocol.ChainID]uint64
 
 	Consensus consensus.Status
 	Ledger    engine.Status
@@ -110,7 +108,6 @@ func (r *Replica) publishStatus() {
 	}
 	if r.isParticipating() {
 		status.Delivery = r.delivery.Status()
-		status.StalledEvents = status.Delivery.StalledEvents
 	}
 	if status.Err == nil && r.fetcher.FailedPasses() >= maxFailedPasses {
 		status.Err = fmt.Errorf("partition %d is halted: batch %d is certified, but no reachable peer has it", r.config.Partition, r.log.NextHeight())

@@ -90,7 +90,7 @@ func TestLogKeepsOnlyTheBatchesThatChangeAStoppedChain(t *testing.T) {
 			c.nodes[1].payOtherChains(30 * time.Second)
 			require.Less(t, n.countLoggedBatches(), batchCount+uint64(n.Status().AppliedHeight-height)/4)
 			require.Empty(t, n.Status().MissingRanges)
-			_, err := n.ReadChainBlocks(height, 2)
+			_, err := n.readChainBlocks(height, 2)
 			require.ErrorIs(t, err, storage.ErrReleased)
 
 			for _, other := range c.nodes[stoppedCount:] {

@@ -35,17 +35,17 @@ func (t *Traffic) recordBatch(body engine.Body, now time.Time) {
 	}
 	nowMs := now.UnixMilli()
 	for message := range body.IterateConsumed {
-		t.recordMessage(&message, nowMs)
+		t.recordMessage(message.Message, nowMs)
 	}
 }
 
-func (t *Traffic) recordMessage(message *engine.ConsumedMessage, nowMs int64) {
+func (t *Traffic) recordMessage(message *protocol.Message, nowMs int64) {
 	switch {
 	case message.Kind == protocol.MessageRefund:
 		t.Refunds++
 	case message.Kind == protocol.MessageCredit && !message.HasFinalRecipient:
 		// The payer's clock can be ahead of this node's.
-		latencyMs := uint64(max(0, nowMs-int64(message.Leg.OperationID.Timestamp())))
+		latencyMs := uint64(max(0, nowMs-int64(message.OperationID.Timestamp())))
 		bucket, _ := slices.BinarySearch(LatencyBoundsMs[:], latencyMs)
 		t.Credits++
 		t.LatencyCounts[bucket]++

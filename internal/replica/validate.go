@@ -105,10 +105,7 @@ func (r *Replica) executeProposal(proposal consensus.Validation, result *candida
 		result.execution, err = r.ledger.Execute(header, batch.Body)
 		return nil, err
 	}
-	if missingSources, err = r.ledger.VerifyEvidence(header, batch.Body, proposal.Evidence); err != nil {
-		return nil, err
-	}
-	if result.execution, err = r.ledger.Execute(header, batch.Body); err != nil {
+	if result.execution, missingSources, err = r.ledger.ExecuteProposal(header, batch.Body, proposal.Evidence); err != nil {
 		return nil, err
 	}
 	for _, request := range result.execution.Authorizations() {

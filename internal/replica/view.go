@@ -5,28 +5,14 @@ import (
 	"sync/atomic"
 
 	"github.com/corvane-pay/cairn/internal/engine"
-	v3 "github.com/corvane-pay/cairn/internal/engine/v3"
-	"github.com/corvane-pay/cairn/internal/ledger"
-	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 )
-
-// LedgerReader is the read-only part of a ledger.Ledger.
-type LedgerReader interface {
-	ReadChain(id protocol.ChainID) (*chain.Chain, error)
-	TakeChainHandle(id protocol.ChainID) ledger.ChainHandle
-	ReadCheckpoint(id protocol.ChainID) (*chain.Chain, *protocol.Block, error)
-	FindManifestEntry(id protocol.ChainID) (entry protocol.ManifestEntry, found bool, err error)
-	ListChains(from protocol.ChainID, limit int) ([]protocol.ChainID, error)
-	Manifest() merkle.Map
-}
 
 // View is the certified, durable state of a partition. It is valid only during
 // the callback that receives it; the chain versions that it returns stay valid
 // until they give engine.ErrVersionExpired.
 type View struct {
-	LedgerReader
+	engine.ChainReader
 	replica *Replica
 }
 
@@ -45,15 +31,15 @@ func (r *Replica) Read(read func(view *View, err error)) {
 			read(nil, err)
 			return
 		}
-		read(&View{r.ledger.(*v3.Executor).Ledger, r}, nil)
+		read(&View{r.ledger, r}, nil)
 	})
 }
 
 // PeekChain returns, without waiting for the loop, the view of a handle taken
 // within Read. If it reports false, only Read can give the answer or the refusal.
-func (r *Replica) PeekChain(id protocol.ChainID) (view ledger.ChainView, ok bool) {
+func (r *Replica) PeekChain(id protocol.ChainID, needsProof bool) (view engine.ChainView, ok bool) {
 	if ledger := r.servingLedger.Load(); ledger != nil {
-		return (*ledger).(*v3.Executor).Ledger.PeekChain(id)
+		return (*ledger).PeekChain(id, needsProof)
 	}
 	return view, false
 }
@@ -78,23 +64,19 @@ func (r *Replica) publishLedger() {
 }
 
 type subscriber struct {
-	notify     func(*protocol.CertifiedBatch)
+	notify     func(*engine.Batch)
 	isCanceled atomic.Bool
 }
 
 // Subscribe calls notify with each batch that is applied while the replica
 // serves. Heights ascend, and skip only across a restore.
-func (r *Replica) Subscribe(notify func(*protocol.CertifiedBatch)) (cancel func()) {
+func (r *Replica) Subscribe(notify func(*engine.Batch)) (cancel func()) {
 	added := &subscriber{notify: notify}
 	r.config.Loop.Post(func() { r.subscribers = append(r.subscribers, added) })
 	return func() { added.isCanceled.Store(true) }
 }
 
-func (r *Replica) notifySubscribers(applied *engine.Batch) {
-	batch, err := engine.UnwrapBatch(applied)
-	if err != nil {
-		return
-	}
+func (r *Replica) notifySubscribers(batch *engine.Batch) {
 	r.subscribers = slices.DeleteFunc(r.subscribers, func(each *subscriber) bool { return each.isCanceled.Load() })
 	for _, each := range r.subscribers {
 		each.notify(batch)

@@ -3,6 +3,7 @@ package apiconv
 import (
 	"iter"
 
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
@@ -37,29 +38,22 @@ func BuildCreditQuery(operation *protocol.Operation, legIndex int, sentHeight pr
 // STATUS_CREDITED or STATUS_REFUNDED.
 func IterateCredits(block *protocol.Block) iter.Seq2[CreditKey, cairnv1.Status] {
 	return func(yield func(CreditKey, cairnv1.Status) bool) {
-		// Refunds are emitted in the order in which their credits are consumed.
-		outgoing := block.Outgoing
-		for index := range block.Consumed {
-			credit := &block.Consumed[index]
-			if credit.Kind != protocol.MessageCredit {
-				continue
-			}
-			for len(outgoing) > 0 && outgoing[0].Kind != protocol.MessageRefund {
-				outgoing = outgoing[1:]
-			}
-			key, status := getMessageKey(block, credit), cairnv1.Status_STATUS_CREDITED
-			if len(outgoing) > 0 && getMessageKey(block, &outgoing[0]) == key {
-				outgoing, status = outgoing[1:], cairnv1.Status_STATUS_REFUNDED
-			}
-			if !credit.HasFinalRecipient && !yield(key, status) {
+		for message, isRefunded := range block.IterateConsumed {
+			key, status, isCredit := DescribeCredit(engine.ConsumedMessage{Message: message, Chain: block.Chain, IsRefunded: isRefunded})
+			if isCredit && !yield(key, status) {
 				return
 			}
 		}
 	}
 }
 
-func getMessageKey(block *protocol.Block, message *protocol.Message) CreditKey {
-	return CreditKey{message.OperationID, message.Payer, block.Chain, uint64(message.Leg)}
+// DescribeCredit returns what IterateCredits yields for message. isCredit is false unless that is a credit at its final recipient.
+func DescribeCredit(message engine.ConsumedMessage) (key CreditKey, status cairnv1.Status, isCredit bool) {
+	key, status = CreditKey{message.OperationID, message.Payer, message.Chain, uint64(message.Leg)}, cairnv1.Status_STATUS_CREDITED
+	if message.IsRefunded {
+		status = cairnv1.Status_STATUS_REFUNDED
+	}
+	return key, status, message.Kind == protocol.MessageCredit && !message.HasFinalRecipient
 }
 
 // CombineCredits returns the status of a sent transfer given the results of all its

@@ -1,6 +1,7 @@
 package apiconv
 
 import (
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
@@ -26,6 +27,11 @@ func DescribeChainKind(kind protocol.ChainKind) cairnv1.ChainKind { return chain
 
 // DescribeState returns the fields of a Chain that its state hash covers.
 func DescribeState(id protocol.ChainID, state chain.State, stateHash protocol.Hash) *cairnv1.Chain {
+	return DescribeAccount(id, state.Describe(), stateHash)
+}
+
+// DescribeAccount is DescribeState for any protocol version.
+func DescribeAccount(id protocol.ChainID, state engine.AccountState, stateHash protocol.Hash) *cairnv1.Chain {
 	describeID := func(id *protocol.ChainID) uint64 { return uint64(*id) }
 	return &cairnv1.Chain{
 		Id:          uint64(id),
@@ -35,9 +41,9 @@ func DescribeState(id protocol.ChainID, state chain.State, stateHash protocol.Ha
 		StateHash:   stateHash.String(),
 		Subscribers: describeAll(state.Subscribers, describeID),
 
-		Quota:               describeQuota(state.Controls.Quota.FillDefaults()),
-		SubscriptionPolicy:  subscriptionPolicies[state.GetSubscriptionPolicy()],
-		ApprovedSubscribers: describeAll(state.Controls.ApprovedSubscribers, describeID),
+		Quota:               describeQuota(state.Quota.FillDefaults()),
+		SubscriptionPolicy:  subscriptionPolicies[state.SubscriptionPolicy],
+		ApprovedSubscribers: describeAll(state.ApprovedSubscribers, describeID),
 	}
 }
 

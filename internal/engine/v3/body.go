@@ -65,10 +65,8 @@ func (b *body) IterateOperations(yield func(*protocol.Operation, protocol.Result
 func (b *body) IterateConsumed(yield func(engine.ConsumedMessage) bool) {
 	for blockIndex := range b.decoded.Blocks {
 		block := &b.decoded.Blocks[blockIndex]
-		for index := range block.Consumed {
-			message := &block.Consumed[index]
-			leg := protocol.LegID{Payer: message.Payer, OperationID: message.OperationID, Index: message.Leg}
-			if !yield(engine.ConsumedMessage{Kind: message.Kind, Leg: leg, Recipient: block.Chain, HasFinalRecipient: message.HasFinalRecipient}) {
+		for message, isRefunded := range block.IterateConsumed {
+			if !yield(engine.ConsumedMessage{Message: message, Chain: block.Chain, BlockHeight: block.Height, IsRefunded: isRefunded}) {
 				return
 			}
 		}

@@ -17,11 +17,16 @@ func TestBodyDescribesItsBlocks(t *testing.T) {
 		return protocol.ExecutedOperation{Operation: protocol.Operation{Chain: id, Kind: protocol.OperationPublish}, Result: result}
 	}
 	credit := protocol.Message{Kind: protocol.MessageCredit, Recipient: 2, Payer: 9, Leg: 3, OperationID: protocol.OperationID{7}, HasFinalRecipient: true}
+	refund := credit
+	refund.Kind = protocol.MessageRefund
 	certified := committee.CertifyBatch(protocol.Header{Height: 1}, &protocol.Body{
 		IncomingAcks: make([]protocol.Ack, 4),
 		Blocks: []protocol.Block{
 			{Chain: 1, Operations: []protocol.ExecutedOperation{newOperation(1, protocol.ResultApplied), newOperation(1, protocol.ResultQuotaExceeded)}},
-			{Chain: 2, Operations: []protocol.ExecutedOperation{newOperation(2, protocol.ResultApplied)}, Consumed: []protocol.Message{credit}},
+			{
+				Chain: 2, Height: 5, Operations: []protocol.ExecutedOperation{newOperation(2, protocol.ResultApplied)},
+				Consumed: []protocol.Message{credit}, Outgoing: []protocol.Message{refund},
+			},
 		},
 		Checkpoints: []protocol.Block{{Chain: 1, Checkpoint: &protocol.Checkpoint{}}},
 	})
@@ -40,9 +45,7 @@ func TestBodyDescribesItsBlocks(t *testing.T) {
 		chains = append(chains, int(id), isCheckpoint)
 	}
 	require.Equal(t, []any{1, false, 2, false, 1, true}, chains)
-	leg := protocol.LegID{Payer: 9, OperationID: credit.OperationID, Index: 3}
-	require.Equal(t, []engine.ConsumedMessage{{Kind: protocol.MessageCredit, Leg: leg, Recipient: 2, HasFinalRecipient: true}},
-		slices.Collect(batch.Body.IterateConsumed))
+	require.Equal(t, []engine.ConsumedMessage{{Message: &credit, Chain: 2, BlockHeight: 5, IsRefunded: true}}, slices.Collect(batch.Body.IterateConsumed))
 	require.Nil(t, batch.Body.ProveCommitteeChange(batch.Certificate))
 }
 
@@ -67,7 +70,7 @@ func TestExecutorRefusesALaterVersion(t *testing.T) {
 	require.ErrorIs(t, err, engine.ErrInvalidBatch)
 	_, err = executor.ExecuteCertified(header, laterBody{})
 	require.ErrorIs(t, err, engine.ErrInvalidBatch)
-	_, err = executor.VerifyEvidence(header, laterBody{}, nil)
+	_, _, err = executor.ExecuteProposal(header, laterBody{}, nil)
 	require.ErrorIs(t, err, engine.ErrInvalidBatch)
 	_, err = executor.Build(engine.BuildInput{Epoch: &protocol.EpochRecord{ProtocolVersion: header.ProtocolVersion}}, header)
 	require.ErrorContains(t, err, "has protocol version 4")

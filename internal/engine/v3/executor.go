@@ -72,13 +72,18 @@ func (x *Executor) Build(input engine.BuildInput, header *protocol.Header) (engi
 	return &execution{built, &body{built.Body, summary}}, nil
 }
 
-// VerifyEvidence implements engine.BatchExecutor.
-func (x *Executor) VerifyEvidence(header *protocol.Header, offered engine.Body, evidence []byte) (missing []protocol.Hash, err error) {
+// ExecuteProposal implements engine.BatchExecutor.
+func (x *Executor) ExecuteProposal(header *protocol.Header, offered engine.Body, evidence []byte) (engine.Execution, []protocol.Hash, error) {
 	own, err := checkBody(header, offered)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return delivery.VerifyEvidence(x.engine.config.Verifier, header, own.decoded, evidence)
+	missing, err := delivery.VerifyEvidence(x.engine.config.Verifier, header, own.decoded, evidence)
+	if err != nil {
+		return nil, nil, err
+	}
+	executed, err := x.Execute(header, own)
+	return executed, missing, err
 }
 
 // Execute implements engine.BatchExecutor.

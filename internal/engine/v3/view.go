@@ -20,7 +20,10 @@ type chainVersion struct {
 	checkpoint checkpoint
 }
 
-var _ engine.ChannelView = (*chainVersion)(nil)
+// WrapChain returns a version that no Executor holds.
+func WrapChain(version *chain.Chain) engine.ChannelView {
+	return &chainVersion{account: account{version}, removedSubscribers: &chain.RemovedSubscriberCounter{}}
+}
 
 func (c *chainVersion) IterateRecords(start []byte, visit func(name, value []byte) bool) error {
 	var key merkle.Hash
@@ -82,7 +85,7 @@ func (x *Executor) ReadCheckpoint(id protocol.ChainID) (engine.CheckpointSummary
 }
 
 // PeekChain implements engine.ChainReader.
-func (x *Executor) PeekChain(id protocol.ChainID) (engine.ChainView, bool) {
+func (x *Executor) PeekChain(id protocol.ChainID, _ bool) (engine.ChainView, bool) {
 	view, ok := x.Ledger.PeekChain(id)
 	if !ok {
 		return engine.ChainView{}, false
@@ -98,7 +101,7 @@ type chainHandles struct {
 }
 
 // TakeChainHandles implements engine.ChainReader.
-func (x *Executor) TakeChainHandles(ids []protocol.ChainID) engine.ChainHandles {
+func (x *Executor) TakeChainHandles(ids []protocol.ChainID, _ bool) engine.ChainHandles {
 	handles := make([]ledger.ChainHandle, len(ids))
 	for index, id := range ids {
 		handles[index] = x.TakeChainHandle(id)

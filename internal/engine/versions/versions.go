@@ -8,6 +8,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/engine"
 	v3 "github.com/corvane-pay/cairn/internal/engine/v3"
+	"github.com/corvane-pay/cairn/internal/ledger/genesis"
 	"github.com/corvane-pay/cairn/internal/node/eventloop"
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -51,11 +52,14 @@ type implementation struct {
 	firstVersion uint32
 	newEngine    func(*Config) engine.Engine
 	decodeBatch  func(*protocol.Network, protocol.PartitionID, *protocol.Certificate, []byte) (*engine.Batch, error)
+
+	commitAccounts func(*protocol.Genesis, genesis.Accounts) error
+	importGenesis  func(*protocol.Genesis, protocol.PartitionID, genesis.Accounts, *storage.PartitionStore) error
 }
 
 // implementations is in ascending order. A replica stops before an epoch above protocol.Version.
 var implementations = []implementation{
-	{protocol.Version1, newVersion3Engine, v3.DecodeBatch},
+	{protocol.Version1, newVersion3Engine, v3.DecodeBatch, genesis.CommitAccounts, genesis.ImportPartition},
 }
 
 func newVersion3Engine(config *Config) engine.Engine {
@@ -89,6 +93,17 @@ func findStateVersion(verifier *protocol.Verifier, savepoints []*storage.Savepoi
 		return record.ProtocolVersion
 	}
 	return header.GetVersion()
+}
+
+// CommitAccounts sets the fields of document that follow from accounts, by the rules of its protocol version.
+func CommitAccounts(document *protocol.Genesis, accounts genesis.Accounts) error {
+	return selectImplementation(document.Committee.ProtocolVersion).commitAccounts(document, accounts)
+}
+
+// ImportGenesis durably stores the state of partition at height 0 as the only savepoint of store.
+// It commits nothing unless accounts match document.
+func ImportGenesis(document *protocol.Genesis, partition protocol.PartitionID, accounts genesis.Accounts, store *storage.PartitionStore) error {
+	return selectImplementation(document.Committee.ProtocolVersion).importGenesis(document, partition, accounts, store)
 }
 
 // DecodeBatch decodes a body of partition, in the format of the version that the header of certificate

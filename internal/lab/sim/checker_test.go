@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-pay/cairn/internal/ledger"
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica"
@@ -52,13 +52,13 @@ func TestCheckerReportsEachViolation(t *testing.T) {
 			c.observeRead(n.process, header, chainRead{id: 100, height: 1})
 		},
 		"which is stopped": func() {
-			n.process.ObserveChainState(0, 101, ledger.StateStopped, nil)
+			n.process.ObserveChainState(0, 101, engine.StateStopped, nil)
 			c.observeRead(n.process, header, chainRead{id: 101})
 		},
-		"although its store is intact": func() { n.process.ObserveChainState(0, 103, ledger.StateRefused, ledger.ErrChainRefused) },
+		"although its store is intact": func() { n.process.ObserveChainState(0, 103, engine.StateRefused, engine.ErrChainRefused) },
 		"without a restart": func() {
-			n.process.ObserveChainState(0, 102, ledger.StateStopped, nil)
-			n.process.ObserveChainState(0, 102, ledger.StateRunning, nil)
+			n.process.ObserveChainState(0, 102, engine.StateStopped, nil)
+			n.process.ObserveChainState(0, 102, engine.StateRunning, nil)
 		},
 	} {
 		c.violation = nil

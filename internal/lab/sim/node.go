@@ -10,8 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/lab/fault"
-	"github.com/corvane-pay/cairn/internal/ledger"
 	"github.com/corvane-pay/cairn/internal/ledger/genesis"
 	"github.com/corvane-pay/cairn/internal/node/eventloop"
 	"github.com/corvane-pay/cairn/internal/node/host"
@@ -92,7 +92,7 @@ type process struct {
 	stores     []*storage.PartitionStore
 	replicas   []*replica.Replica
 	// unavailableChains holds the chains that the replicas report as not running.
-	unavailableChains map[protocol.ChainID]ledger.ChainState
+	unavailableChains map[protocol.ChainID]engine.ChainState
 	// hadStorageFault reports that the process has a legitimate reason to stop.
 	hadStorageFault bool
 	// savedStatementCount and hasDiscardedState belong to applyStatements.
@@ -163,7 +163,7 @@ func (s *simulation) crashNode(n *node) {
 }
 
 func (s *simulation) startProcess(n *node, d *disk) *process {
-	p := &process{simulation: s, node: n, disk: d, loop: s.scheduler.NewLoop(), unavailableChains: map[protocol.ChainID]ledger.ChainState{}}
+	p := &process{simulation: s, node: n, disk: d, loop: s.scheduler.NewLoop(), unavailableChains: map[protocol.ChainID]engine.ChainState{}}
 	p.loop.ClockSkew, p.loop.MaxOffloadDelay = n.clockSkew, s.scenario.maxDiskDelay
 	if err := p.openReplicas(d); err != nil {
 		s.checker.reportViolation("%s cannot start: %w", n.Name, err)
@@ -228,17 +228,17 @@ func isReady(status *replica.Status) bool {
 // ObserveVote does nothing: the checker sees votes when they are sent.
 func (p *process) ObserveVote(protocol.PartitionID, consensus.ObservedVote) {}
 
-func (p *process) ObserveChainState(partition protocol.PartitionID, id protocol.ChainID, state ledger.ChainState, cause error) {
-	if p.unavailableChains[id] == ledger.StateStopped && state != ledger.StateStopped {
+func (p *process) ObserveChainState(partition protocol.PartitionID, id protocol.ChainID, state engine.ChainState, cause error) {
+	if p.unavailableChains[id] == engine.StateStopped && state != engine.StateStopped {
 		p.simulation.checker.reportViolation("P3: stopped chain %d became %s on %s without a restart", id, state, p.node.Name)
 	}
 	p.recordRestoreGap(partition, id)
-	if state == ledger.StateRefused && !p.mayRefuseChain(partition, id) {
+	if state == engine.StateRefused && !p.mayRefuseChain(partition, id) {
 		p.simulation.checker.reportViolation("%s refused chain %d although its store is intact: %w", p.node.Name, id, cause)
 	}
 	p.simulation.counters["chain "+state.String()]++
 	p.unavailableChains[id] = state
-	if state == ledger.StateRunning {
+	if state == engine.StateRunning {
 		delete(p.unavailableChains, id)
 	}
 }

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/lab/fault"
-	"github.com/corvane-pay/cairn/internal/ledger"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica"
 )
@@ -41,7 +41,7 @@ func (s *simulation) restartStoppedNodes() {
 }
 
 func hasNoStoppedChain(status *replica.Status) bool {
-	isStopped := func(chain ledger.UnavailableChain) bool { return chain.State == ledger.StateStopped }
+	isStopped := func(chain engine.UnavailableChain) bool { return chain.State == engine.StateStopped }
 	return status.Phase != replica.PhaseStopped && !slices.ContainsFunc(status.UnavailableChains, isStopped)
 }
 

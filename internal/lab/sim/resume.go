@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/recovery"
 	"github.com/corvane-pay/cairn/internal/replica"
@@ -47,7 +48,7 @@ func (s *simulation) proposeResume() (*protocol.ResumeStatement, error) {
 		sources[partition].ReadBatch = func(height protocol.BatchHeight) (*protocol.CertifiedBatch, error) {
 			for _, hosted := range replicas {
 				if batch, err := hosted.ReadBatch(height); err == nil {
-					return batch, nil
+					return engine.UnwrapBatch(batch)
 				}
 			}
 			return nil, protocol.ErrBatchPruned

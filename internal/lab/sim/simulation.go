@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/corvane-pay/cairn/internal/engine/versions"
 	"github.com/corvane-pay/cairn/internal/ledger/genesis"
 	"github.com/corvane-pay/cairn/internal/node/eventloop"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -162,7 +163,7 @@ func (s *simulation) createNetwork() error {
 		})
 	}
 	s.accounts[0].Kind = protocol.ChainRelay
-	if err := genesis.CommitAccounts(s.genesis, genesis.IterateSlice(s.accounts)); err != nil {
+	if err := versions.CommitAccounts(s.genesis, genesis.IterateSlice(s.accounts)); err != nil {
 		return fmt.Errorf("create genesis: %w", err)
 	}
 	s.network, s.epochs = s.genesis.Network(), []*protocol.EpochRecord{&s.genesis.Committee}

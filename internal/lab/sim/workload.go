@@ -6,8 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/corvane-pay/cairn/internal/ledger"
-	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica"
 )
@@ -128,15 +127,15 @@ type chainRead struct {
 	outboxCount uint64
 }
 
-func newChainRead(version *chain.Chain) chainRead {
-	return chainRead{version.ID(), version.Height(), version.ComputeStateHash(), version.State().Balance, version.OutboxCount()}
+func newChainRead(version engine.Chain) chainRead {
+	return chainRead{version.ID(), version.Height(), version.ComputeStateHash(), version.State().Balance, version.CountUndelivered()}
 }
 
 // readChain calls onAnswer unless n refuses. An unknown chain has height 0.
 func (s *simulation) readChain(n *node, id protocol.ChainID, onAnswer func(chainRead)) {
 	p := n.process
 	hosted := p.getReplica(s.network.PartitionOf(id))
-	if view, ok := hosted.PeekChain(id); ok {
+	if view, ok := hosted.PeekChain(id, false); ok {
 		s.checker.observeRead(p, &view.Certificate.Header, newChainRead(view.Chain))
 	}
 	hosted.Read(func(view *replica.View, err error) {
@@ -146,7 +145,7 @@ func (s *simulation) readChain(n *node, id protocol.ChainID, onAnswer func(chain
 		read := chainRead{id: id}
 		if version, err := view.ReadChain(id); err == nil {
 			read = newChainRead(version)
-		} else if !errors.Is(err, ledger.ErrUnknownChain) {
+		} else if !errors.Is(err, engine.ErrUnknownChain) {
 			return
 		}
 		s.checker.observeRead(p, &view.Certificate().Header, read)

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/corvane-pay/cairn/internal/engine/versions"
 	"github.com/corvane-pay/cairn/internal/lab/loadgen"
 	"github.com/corvane-pay/cairn/internal/ledger/genesis"
 	"github.com/corvane-pay/cairn/internal/node/config"
@@ -53,7 +54,7 @@ func (s *Spec) writeGenesis(directory string, nodes []Node) error {
 			return fmt.Errorf("past load: %w", err)
 		}
 	}
-	if err := genesis.CommitAccounts(document, genesis.IterateSlice(accounts)); err != nil {
+	if err := versions.CommitAccounts(document, genesis.IterateSlice(accounts)); err != nil {
 		return err
 	}
 	document.Timestamp = protocol.NewTimestamp(time.Now())

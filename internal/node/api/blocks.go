@@ -103,7 +103,7 @@ type blockProver struct {
 func (b *blockProver) readBlock(batchHeight protocol.BatchHeight, id protocol.ChainID, height protocol.BlockHeight) (*protocol.BlockProof, error) {
 	cached := &b.batches[batchHeight%proverBatchCount]
 	if cached.CertifiedBatch == nil || cached.Certificate.Header.Height != batchHeight {
-		batch, err := b.partition.readBatch(batchHeight)
+		batch, err := b.partition.readDecodedBatch(batchHeight)
 		if err != nil {
 			return nil, err
 		}

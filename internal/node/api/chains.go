@@ -9,9 +9,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
-	"github.com/corvane-pay/cairn/internal/ledger"
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/replica"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
@@ -61,8 +60,8 @@ func (p *partition) getChains(ctx context.Context, request *cairnv1.GetChainsReq
 	response, prover := &cairnv1.GetChainsResponse{Position: position}, &blockProver{partition: p}
 	proofBytes, start, slot := 0, time.Now(), lazyReadSlot{}
 	defer slot.releaseSlot()
-	for index := range handles {
-		view, err := handles[index].Load()
+	for index := range ids {
+		view, err := handles.Load(index)
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return nil, err
 		}
@@ -80,27 +79,26 @@ func (p *partition) getChains(ctx context.Context, request *cairnv1.GetChainsReq
 	return response, nil
 }
 
-func describeChain(view ledger.ChainView) *cairnv1.Chain {
+func describeChain(view engine.ChainView) *cairnv1.Chain {
 	current := view.Chain
-	described := apiconv.DescribeState(current.ID(), current.State(), current.ComputeStateHash())
+	described := apiconv.DescribeAccount(current.ID(), current.State(), current.ComputeStateHash())
 	described.Height = uint64(current.Height())
 	described.BlockHash = current.BlockHash().String()
 	described.BatchHeight = uint64(current.BatchHeight())
-	described.OutboxMessages = current.OutboxCount()
+	described.OutboxMessages = current.CountUndelivered()
 	if view.Checkpoint != nil {
-		described.CheckpointHeight = uint64(view.Checkpoint.Height)
+		described.CheckpointHeight = uint64(view.Checkpoint.Height())
 	}
 	return described
 }
 
 // proveChainState acquires slot if it reads the log, and charges the response before it encodes a block.
-func (p *partition) proveChainState(ctx context.Context, view ledger.ChainView, slot *lazyReadSlot, readBlock blockReader) (*cairnv1.ChainProof, error) {
+func (p *partition) proveChainState(ctx context.Context, view engine.ChainView, slot *lazyReadSlot, readBlock blockReader) (*cairnv1.ChainProof, error) {
 	current := view.Chain
 	proof := &cairnv1.ChainProof{State: current.EncodeState()}
-	if view.Checkpoint != nil && view.Checkpoint.Height == current.Height() {
-		key := protocol.EncodeManifestKey(current.ID())
-		pages, err := view.Manifest.ProveRange(key, key)
-		proof.CheckpointBlock, proof.ManifestProof = codec.Encode(view.Checkpoint), codec.Encode(pages)
+	if view.Checkpoint != nil && view.Checkpoint.Height() == current.Height() {
+		var err error
+		proof.CheckpointBlock, proof.ManifestProof, err = view.Checkpoint.Prove()
 		return proof, err
 	}
 	if p.findRecentBatch(current.BatchHeight()) == nil {
@@ -131,7 +129,8 @@ func (s *Server) ListChains(ctx context.Context, request *cairnv1.ListChainsRequ
 
 func (p *partition) listChains(ctx context.Context, request *cairnv1.ListChainsRequest) (*cairnv1.ListChainsResponse, error) {
 	type page struct {
-		handles []ledger.ChainHandle
+		handles engine.ChainHandles
+		count   int
 		next    *uint64
 	}
 	listed, position, err := readState(ctx, p, request.Options, func(view *replica.View) (listed page, err error) {
@@ -140,15 +139,15 @@ func (p *partition) listChains(ctx context.Context, request *cairnv1.ListChainsR
 		if len(ids) > limit {
 			ids, listed.next = ids[:limit], new(uint64(ids[limit]))
 		}
-		listed.handles = takeChainHandles(view, ids)
+		listed.handles, listed.count = view.TakeChainHandles(ids, false), len(ids)
 		return listed, err
 	})
 	if err != nil {
 		return nil, err
 	}
 	response := &cairnv1.ListChainsResponse{Position: position, NextChain: listed.next}
-	for index := range listed.handles {
-		view, err := listed.handles[index].Load()
+	for index := range listed.count {
+		view, err := listed.handles.Load(index)
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return nil, err
 		}

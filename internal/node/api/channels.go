@@ -9,7 +9,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
-	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
@@ -134,8 +134,9 @@ func (p *partition) getChannels(ctx context.Context, request *cairnv1.GetChannel
 	}
 	states := make([]*cairnv1.ChannelState, len(request.Queries))
 	for chainIndex, id := range ids {
-		current, loadErr := loadChainOrPlaceholder(id, &handles[chainIndex])
-		countSubscriberBacklog := sync.OnceValues(func() (uint64, error) { return current.CountSubscriberBacklog() })
+		current, loadErr := loadChainOrPlaceholder(handles, chainIndex)
+		channels, hasChannels := current.(engine.ChannelView)
+		countSubscriberBacklog := sync.OnceValues(func() (uint64, error) { return channels.CountSubscriberBacklog() })
 		for _, index := range queryIndexes[id] {
 			if err := ctx.Err(); err != nil {
 				return nil, err
@@ -144,11 +145,11 @@ func (p *partition) getChannels(ctx context.Context, request *cairnv1.GetChannel
 			if err = loadErr; err == nil {
 				states[index], err = describeChannels(current, query)
 			}
-			if err == nil && current.State().Kind == protocol.ChainRelay && query.Recipient != nil && len(query.OperationId) == 0 {
-				states[index].StalledSubscriberEvents = p.replica.Status().StalledEvents[id]
+			if err == nil && hasChannels && current.State().Kind == protocol.ChainRelay && query.Recipient != nil && len(query.OperationId) == 0 {
+				states[index].StalledSubscriberEvents = p.replica.Status().Delivery.StalledEvents[id]
 				states[index].SubscriberBacklog, err = countSubscriberBacklog()
 				if err == nil {
-					states[index].RemovedSubscriberEvents, err = p.removedSubscribers.CountEvents(current, time.Now())
+					states[index].RemovedSubscriberEvents, err = channels.CountRemovedSubscriberEvents(time.Now())
 				}
 			}
 			if err != nil {
@@ -159,10 +160,17 @@ func (p *partition) getChannels(ctx context.Context, request *cairnv1.GetChannel
 	return &cairnv1.GetChannelsResponse{Position: position, States: states}, nil
 }
 
-func describeChannels(current *chain.Chain, query *cairnv1.ChannelQuery) (*cairnv1.ChannelState, error) {
-	state := &cairnv1.ChannelState{Kind: apiconv.DescribeChainKind(current.State().Kind), OutboxMessages: current.OutboxCount()}
+func describeChannels(current engine.Chain, query *cairnv1.ChannelQuery) (*cairnv1.ChannelState, error) {
+	state := &cairnv1.ChannelState{Kind: apiconv.DescribeChainKind(current.State().Kind), OutboxMessages: current.CountUndelivered()}
+	if query.Sender == nil && query.Recipient == nil {
+		return state, nil
+	}
+	channels, err := getChannelView(current)
+	if err != nil {
+		return nil, err
+	}
 	if query.Sender != nil {
-		incoming, err := current.ReadChannel(protocol.ChainID(*query.Sender))
+		incoming, err := channels.ReadChannel(protocol.ChainID(*query.Sender))
 		if err != nil {
 			return nil, err
 		}
@@ -172,24 +180,24 @@ func describeChannels(current *chain.Chain, query *cairnv1.ChannelQuery) (*cairn
 		return state, nil
 	}
 	recipient := protocol.ChainID(*query.Recipient)
-	outgoing, err := current.ReadChannel(recipient)
+	outgoing, err := channels.ReadChannel(recipient)
 	if err != nil {
 		return nil, err
 	}
-	backlog, err := current.CountBacklog(recipient)
+	backlog, err := channels.CountBacklog(recipient)
 	if err != nil {
 		return nil, err
 	}
 	state.Sent, state.Backlog = uint64(outgoing.Sent), backlog
 	if len(query.OperationId) > 0 {
-		state.CreditSequence, err = boundCreditSequence(current, query, state)
+		state.CreditSequence, err = boundCreditSequence(channels, query, state)
 	}
 	return state, err
 }
 
 // boundCreditSequence returns the credit's sequence number if a short search finds
 // it, the last acknowledged one if it has left the outbox, and else the last sent.
-func boundCreditSequence(sender *chain.Chain, query *cairnv1.ChannelQuery, state *cairnv1.ChannelState) (uint64, error) {
+func boundCreditSequence(sender engine.ChannelView, query *cairnv1.ChannelQuery, state *cairnv1.ChannelState) (uint64, error) {
 	if state.Backlog == 0 {
 		return state.Sent, nil
 	}

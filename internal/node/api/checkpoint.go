@@ -3,7 +3,7 @@ package api
 import (
 	"context"
 
-	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
@@ -18,31 +18,22 @@ func (s *Server) CheckpointChain(ctx context.Context, request *cairnv1.Checkpoin
 
 func (p *partition) checkpointChain(ctx context.Context, request *cairnv1.CheckpointChainRequest) (*cairnv1.CheckpointChainResponse, error) {
 	id := protocol.ChainID(request.Chain)
-	err := p.waitForCallback(ctx, func(done func(error)) {
-		p.replica.RequestCheckpoint(id, func(_ protocol.ManifestEntry, err error) { done(err) })
-	})
+	err := p.waitForCallback(ctx, func(done func(error)) { p.replica.RequestCheckpoint(id, done) })
 	if err != nil {
 		return nil, err
 	}
-	type checkpoint struct {
-		version *chain.Chain
-		block   *protocol.Block
-	}
-	latest, _, err := readState(ctx, p, nil, func(view *replica.View) (checkpoint, error) {
-		version, block, err := view.ReadCheckpoint(id)
-		return checkpoint{version, block}, err
-	})
+	latest, _, err := readState(ctx, p, nil, func(view *replica.View) (engine.CheckpointSummary, error) { return view.ReadCheckpoint(id) })
 	if err != nil {
 		return nil, err
 	}
-	unfinishedBlocks, err := latest.version.CountUnfinishedBlocks()
+	unfinishedBlocks, err := latest.CountUnfinishedBlocks()
 	return &cairnv1.CheckpointChainResponse{
-		Height:             uint64(latest.version.Height()),
-		BatchHeight:        uint64(latest.version.BatchHeight()),
-		BlockHash:          latest.version.BlockHash().String(),
+		Height:             uint64(latest.Height),
+		BatchHeight:        uint64(latest.BatchHeight),
+		BlockHash:          latest.BlockHash.String(),
 		UnfinishedBlocks:   uint64(unfinishedBlocks),
-		UnfinishedMessages: latest.block.Checkpoint.Unfinished.Count,
-		SnapshotBytes:      latest.block.Checkpoint.SnapshotBytes,
+		UnfinishedMessages: latest.UnfinishedMessages,
+		SnapshotBytes:      latest.SnapshotBytes,
 	}, err
 }
 

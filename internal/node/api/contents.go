@@ -5,9 +5,7 @@ import (
 	"context"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
-	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -43,11 +41,7 @@ func (p *partition) listRecords(ctx context.Context, request *cairnv1.ListRecord
 	}
 	response := &cairnv1.ListRecordsResponse{Position: position}
 	limit, size := resolvePageLimit(request.Limit), 0
-	var start merkle.Hash
-	if len(request.PageToken) > 0 {
-		start = chain.ComputeRecordKey(request.PageToken)
-	}
-	err = current.IterateRecords(start, func(name, value []byte) bool {
+	err = current.IterateRecords(request.PageToken, func(name, value []byte) bool {
 		if len(response.Records) == limit || size >= maxPageBytes {
 			response.NextPageToken = name
 			return false
@@ -70,10 +64,14 @@ func (p *partition) listOutbox(ctx context.Context, request *cairnv1.ListOutboxR
 	if err != nil {
 		return nil, err
 	}
+	channels, err := getChannelView(current)
+	if err != nil {
+		return nil, err
+	}
 	response := &cairnv1.ListOutboxResponse{Position: position}
 	limit := resolvePageLimit(request.Limit)
 	recipient, sequence := protocol.ChainID(request.StartRecipient), protocol.Sequence(request.StartSequence)
-	err = current.IterateOutbox(recipient, sequence, func(entry *protocol.OutboxEntry) bool {
+	err = channels.IterateOutbox(recipient, sequence, func(entry *protocol.OutboxEntry) bool {
 		if response.HasMore = len(response.Entries) == limit; !response.HasMore {
 			response.Entries = append(response.Entries, apiconv.DescribeOutboxEntry(entry))
 		}

@@ -13,6 +13,8 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
 	"github.com/corvane-pay/cairn/internal/clientlib/receipt"
+	"github.com/corvane-pay/cairn/internal/engine"
+	"github.com/corvane-pay/cairn/internal/engine/versions"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
@@ -130,7 +132,7 @@ func (l creditLookup) indexRemoteBatch(height protocol.BatchHeight) bool {
 	defer cancel()
 	candidates := s.listOtherHosts(destination{partition: p.id})
 	nodepool.PreferArchives(candidates)
-	batch, err := nodepool.Call(ctx, candidates, nodepool.ReadHedgeDelay, func(ctx context.Context, endpoint *nodepool.Endpoint) (*protocol.CertifiedBatch, error) {
+	batch, err := nodepool.Call(ctx, candidates, nodepool.ReadHedgeDelay, func(ctx context.Context, endpoint *nodepool.Endpoint) (*engine.Batch, error) {
 		stream, err := openBatchStream(ctx, endpoint, p.id, uint64(height-1), uint64(height))
 		if err != nil {
 			return nil, err
@@ -151,7 +153,7 @@ func (l creditLookup) indexRemoteBatch(height protocol.BatchHeight) bool {
 
 // verifyRemoteBatch decodes response, which must be the certified batch of partition at height.
 func verifyRemoteBatch(verifier *protocol.Verifier, partition protocol.PartitionID, height protocol.BatchHeight, response *cairnv1.StreamBatchesResponse,
-) (*protocol.CertifiedBatch, error) {
+) (*engine.Batch, error) {
 	certificate, err := codec.Decode[protocol.Certificate](response.Certificate)
 	if err != nil {
 		return nil, err
@@ -163,7 +165,7 @@ func verifyRemoteBatch(verifier *protocol.Verifier, partition protocol.Partition
 	if err := verifier.VerifyOldCertificate(certificate); err != nil {
 		return nil, err
 	}
-	return protocol.DecodeCertifiedBatch(verifier.Network(), partition, certificate, response.Body)
+	return versions.DecodeBatch(verifier.Network(), partition, certificate, response.Body)
 }
 
 // searchPayments is one pass of searchHistory. The waiters that earlier passes have left go first, so new ones cannot starve them.

@@ -5,8 +5,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/corvane-pay/cairn/internal/ledger"
-	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/node/access"
 	"github.com/corvane-pay/cairn/internal/node/budget"
 	"github.com/corvane-pay/cairn/internal/replica"
@@ -43,7 +42,7 @@ var errorReasons = []struct {
 	{access.ErrUnauthenticated, cairnv1.ErrorReason_ERROR_REASON_UNAUTHENTICATED},
 	{access.ErrPermissionDenied, cairnv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED},
 	{replica.ErrBackpressure, cairnv1.ErrorReason_ERROR_REASON_BACKPRESSURE},
-	{chain.ErrQuotaExceeded, cairnv1.ErrorReason_ERROR_REASON_QUOTA_EXCEEDED},
+	{engine.ErrQuotaExceeded, cairnv1.ErrorReason_ERROR_REASON_QUOTA_EXCEEDED},
 	{replica.ErrExpired, cairnv1.ErrorReason_ERROR_REASON_EXPIRED},
 	{replica.ErrConflict, cairnv1.ErrorReason_ERROR_REASON_CONFLICT},
 	{replica.ErrOutcomeUnknown, cairnv1.ErrorReason_ERROR_REASON_OUTCOME_UNKNOWN},
@@ -52,10 +51,10 @@ var errorReasons = []struct {
 	{replica.ErrInterrupted, cairnv1.ErrorReason_ERROR_REASON_NOT_READY},
 	{replica.ErrNotReady, cairnv1.ErrorReason_ERROR_REASON_NOT_READY},
 	{replica.ErrStopped, cairnv1.ErrorReason_ERROR_REASON_STOPPED},
-	{ledger.ErrUnknownChain, cairnv1.ErrorReason_ERROR_REASON_UNKNOWN_CHAIN},
-	{ledger.ErrChainStopped, cairnv1.ErrorReason_ERROR_REASON_STOPPED},
-	{ledger.ErrChainRefused, cairnv1.ErrorReason_ERROR_REASON_CHAIN_REFUSED},
-	{ledger.ErrChainRestoring, cairnv1.ErrorReason_ERROR_REASON_NOT_READY},
+	{engine.ErrUnknownChain, cairnv1.ErrorReason_ERROR_REASON_UNKNOWN_CHAIN},
+	{engine.ErrChainStopped, cairnv1.ErrorReason_ERROR_REASON_STOPPED},
+	{engine.ErrChainRefused, cairnv1.ErrorReason_ERROR_REASON_CHAIN_REFUSED},
+	{engine.ErrChainRestoring, cairnv1.ErrorReason_ERROR_REASON_NOT_READY},
 	{storage.ErrPruned, cairnv1.ErrorReason_ERROR_REASON_PRUNED},
 	{storage.ErrCorrupt, cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE},
 }

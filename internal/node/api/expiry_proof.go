@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
@@ -42,13 +43,10 @@ type batchSummary struct {
 	operationHashes []uint64 // sorted
 }
 
-func summarizeBatch(batch *protocol.CertifiedBatch) *batchSummary {
+func summarizeBatch(batch *engine.Batch) *batchSummary {
 	var hashes []uint64
-	for blockIndex := range batch.Body.Blocks {
-		block := &batch.Body.Blocks[blockIndex]
-		for index := range block.Operations {
-			hashes = append(hashes, hashOperation(block.Chain, block.Operations[index].Operation.ID))
-		}
+	for operation := range batch.Body.IterateOperations {
+		hashes = append(hashes, hashOperation(operation.Chain, operation.ID))
 	}
 	slices.Sort(hashes)
 	return &batchSummary{batch.Certificate.Header.Timestamp, slices.Clone(hashes)}
@@ -132,7 +130,7 @@ func (s *Server) fetchBatchSummary(ctx context.Context, endpoint *nodepool.Endpo
 	for segment.summaries[last%segmentBatchCount] != nil {
 		last--
 	}
-	err := s.visitRemoteBatches(ctx, endpoint, partition, height, last, func(batch *protocol.CertifiedBatch) (bool, error) {
+	err := s.visitRemoteBatches(ctx, endpoint, partition, height, last, func(batch *engine.Batch) (bool, error) {
 		header := &batch.Certificate.Header
 		if index := header.Height % segmentBatchCount; segment.summaries[index] == nil {
 			segment.summaries[index] = summarizeBatch(batch)

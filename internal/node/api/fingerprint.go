@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/receipt"
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
@@ -34,15 +35,12 @@ func computeFingerprint(hop receipt.Hop) uint16 {
 	return uint16(maphash.Comparable(fingerprintSeed, hop))
 }
 
-func (r *fingerprintRing) addBatch(batch *protocol.CertifiedBatch) {
+func (r *fingerprintRing) addBatch(batch *engine.Batch) {
 	header := &batch.Certificate.Header
 	added := &batchFingerprints{batchTimestamp: batchTimestamp{header.Height, header.Timestamp}}
-	for blockIndex := range batch.Body.Blocks {
-		consumed := batch.Body.Blocks[blockIndex].Consumed
-		for index := range consumed {
-			added.fingerprints = append(added.fingerprints, computeFingerprint(receipt.GetHop(&consumed[index])))
-			added.idFingerprints = append(added.idFingerprints, computeIDFingerprint(consumed[index].OperationID))
-		}
+	for consumed := range batch.Body.IterateConsumed {
+		added.fingerprints = append(added.fingerprints, computeFingerprint(receipt.GetHop(consumed.Message)))
+		added.idFingerprints = append(added.idFingerprints, computeIDFingerprint(consumed.OperationID))
 	}
 	r[header.Height%fingerprintBatchCount].Store(added)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/receipt"
+	v3 "github.com/corvane-pay/cairn/internal/engine/v3"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
@@ -20,7 +21,7 @@ func TestFingerprintRingListsRetainedBatchesFromSendTime(t *testing.T) {
 			body.Blocks = []protocol.Block{{Consumed: []protocol.Message{message}}}
 		}
 		header := protocol.Header{Height: height, Timestamp: protocol.Timestamp(height)}
-		ring.addBatch(&protocol.CertifiedBatch{Certificate: &protocol.Certificate{Header: header}, Body: body})
+		ring.addBatch(v3.WrapBatch(&protocol.CertifiedBatch{Certificate: &protocol.Certificate{Header: header}, Body: body}))
 	}
 	listCandidates := func(sentAt protocol.Timestamp, last protocol.BatchHeight) []protocol.BatchHeight {
 		return slices.Collect(ring.iterateCandidates(receipt.PendingHop{Hop: receipt.GetHop(&message), SentAt: sentAt}, last))

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
-	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
@@ -160,25 +160,29 @@ func (p *partition) streamBatches(ctx context.Context, request *cairnv1.StreamBa
 	return nil
 }
 
-func (p *partition) describeBatch(batch *protocol.CertifiedBatch, encoding cairnv1.Encoding) (*cairnv1.StreamBatchesResponse, error) {
+func (p *partition) describeBatch(batch *engine.Batch, encoding cairnv1.Encoding) (*cairnv1.StreamBatchesResponse, error) {
 	if err := p.checkCertificate(batch.Certificate); err != nil {
 		return nil, err
 	}
-	return buildBatchResponse(batch, encoding), nil
+	return buildBatchResponse(batch, encoding)
 }
 
 // buildBatchResponse needs a batch whose certificate has been verified.
-func buildBatchResponse(batch *protocol.CertifiedBatch, encoding cairnv1.Encoding) *cairnv1.StreamBatchesResponse {
+func buildBatchResponse(batch *engine.Batch, encoding cairnv1.Encoding) (*cairnv1.StreamBatchesResponse, error) {
 	header := &batch.Certificate.Header
 	response := &cairnv1.StreamBatchesResponse{BatchHeight: uint64(header.Height)}
 	response.ResumeToken = apiconv.NewPartitionScope(header.Network, header.Partition).FormatToken(apiconv.NewCursor(response.BatchHeight, header.ComputeHash().String()))
 	if includesDecoded(encoding) {
-		response.Batch = apiconv.DescribeBatch(batch)
+		decoded, err := engine.UnwrapBatch(batch)
+		if err != nil {
+			return nil, err
+		}
+		response.Batch = apiconv.DescribeBatch(decoded)
 	}
 	if includesCanonical(encoding) {
-		response.Certificate, response.Body = codec.Encode(batch.Certificate), batch.Summary.Encoded
+		response.Certificate, response.Body = codec.Encode(batch.Certificate), batch.Body.Encoded()
 	}
-	return response
+	return response, nil
 }
 
 // WatchChain implements cairnv1.CairnServiceHandler.
@@ -244,7 +248,7 @@ func (p *partition) watchChain(ctx context.Context, request *cairnv1.WatchChainR
 // sendChainBlocks sends the chain's blocks from the cursor to the latest of current. It
 // finds them by following each block's link to the previous one, so it reads no
 // batch without a block of the chain, and the pruning of such batches is harmless.
-func (p *partition) sendChainBlocks(ctx context.Context, request *cairnv1.WatchChainRequest, cursor *streamCursor, current *chain.Chain,
+func (p *partition) sendChainBlocks(ctx context.Context, request *cairnv1.WatchChainRequest, cursor *streamCursor, current engine.Chain,
 	send func(*cairnv1.WatchChainResponse) error,
 ) error {
 	defer releaseStreamSlot(ctx)

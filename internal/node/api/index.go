@@ -23,7 +23,7 @@ func (p *partition) maintainIndex(ctx context.Context, index *history.Index, log
 	p.index.Store(index)
 	for isFailing := false; ctx.Err() == nil; {
 		applied := protocol.NewBatchRanges(1, p.replica.Status().AppliedHeight)
-		hasAdvanced, err := index.Advance(ctx, history.Source{Readable: p.replica.ListReadableRanges().Intersect(applied), ReadBatch: p.readBatch})
+		hasAdvanced, err := index.Advance(ctx, history.Source{Readable: p.replica.ListReadableRanges().Intersect(applied), ReadBatch: p.readDecodedBatch})
 		if err != nil && !isFailing && ctx.Err() == nil {
 			logger.Warn("cannot extend the history index; retrying", "partition", p.id, "error", err)
 		}
@@ -45,6 +45,6 @@ func (p *partition) newHistoryReader(ctx context.Context, position *cairnv1.Posi
 	}
 	return &history.Reader{
 		Context: ctx, Index: p.index.Load(), Readable: p.replica.ListReadableRanges(), LastHeight: protocol.BatchHeight(position.BatchHeight),
-		ReadBatch: p.readBatch, ReadTimestamp: readTimestamp, ReportProgress: reportProgress,
+		ReadBatch: p.readDecodedBatch, ReadTimestamp: readTimestamp, ReportProgress: reportProgress,
 	}
 }

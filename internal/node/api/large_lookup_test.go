@@ -91,7 +91,11 @@ func TestSearchesForAPayrollsRecipientsShareTheReadsOfItsBatches(t *testing.T) {
 			if index == 0 && !hasFingerprints { // Its own block has no later leg, so only the scan can have cached the batch.
 				require.NotNil(t, p.provers.findProver(proof.Certificate.Header.Height))
 			}
-			expected, err := p.replica.ReadChainBlocks(proof.Certificate.Header.Height, leg.Recipient)
+			var expected []*protocol.BlockProof
+			err = p.replica.VisitBatch(proof.Certificate.Header.Height, func(certificate *protocol.Certificate, body []byte) (err error) {
+				expected, err = protocol.ExtractChainBlocks(certificate, body, leg.Recipient)
+				return err
+			})
 			require.NoError(t, err)
 			require.Equal(t, codec.Encode(expected[0]), codec.Encode(proof))
 			certificates[proof.Certificate] = true

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica"
 	"github.com/corvane-pay/cairn/internal/storage"
@@ -33,11 +33,9 @@ type partition struct {
 	consumed fingerprintRing
 	floor    heightFloor
 	provers  proverCache
-	// removedSubscribers serves the queries of relays.
-	removedSubscribers chain.RemovedSubscriberCounter
 
 	mutex      sync.Mutex
-	recent     [recentBatchCount]*protocol.CertifiedBatch
+	recent     [recentBatchCount]*engine.Batch
 	timestamps [recentTimestampCount]batchTimestamp
 	appliedAt  time.Time
 	// nextBatch is closed and replaced when a batch is applied.
@@ -71,7 +69,7 @@ func newPartition(id protocol.PartitionID, validator string, hosted *replica.Rep
 }
 
 // handleBatch runs on the replica's loop.
-func (p *partition) handleBatch(batch *protocol.CertifiedBatch) {
+func (p *partition) handleBatch(batch *engine.Batch) {
 	p.consumed.addBatch(batch)
 	p.credits.addBatch(batch)
 	p.mutex.Lock()
@@ -99,9 +97,9 @@ func (p *partition) measureIdleTime() time.Duration {
 }
 
 // findRecentBatch returns nil unless the batch is in memory.
-func (p *partition) findRecentBatch(height protocol.BatchHeight) *protocol.CertifiedBatch {
+func (p *partition) findRecentBatch(height protocol.BatchHeight) *engine.Batch {
 	if prover := p.provers.findProver(height); prover != nil {
-		return prover.batch
+		return prover.source
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -112,12 +110,21 @@ func (p *partition) findRecentBatch(height protocol.BatchHeight) *protocol.Certi
 }
 
 // readBatch returns a batch that has been applied.
-func (p *partition) readBatch(height protocol.BatchHeight) (*protocol.CertifiedBatch, error) {
+func (p *partition) readBatch(height protocol.BatchHeight) (*engine.Batch, error) {
 	if batch := p.findRecentBatch(height); batch != nil {
 		return batch, nil
 	}
 	batch, err := p.replica.ReadBatch(height)
 	return batch, p.convertLogError(height, err)
+}
+
+// readDecodedBatch is readBatch for a caller that needs the blocks of protocol versions 1 to 3.
+func (p *partition) readDecodedBatch(height protocol.BatchHeight) (*protocol.CertifiedBatch, error) {
+	batch, err := p.readBatch(height)
+	if err != nil {
+		return nil, err
+	}
+	return engine.UnwrapBatch(batch)
 }
 
 // readChainBlocks returns, in height order, the blocks of chain id in a batch that has been applied.
@@ -126,9 +133,17 @@ func (p *partition) readChainBlocks(height protocol.BatchHeight, id protocol.Cha
 		return prover.proveChainBlocks(id), nil
 	}
 	if batch := p.findRecentBatch(height); batch != nil {
-		return batch.ProveChainBlocks(id), nil
+		decoded, err := engine.UnwrapBatch(batch)
+		if err != nil {
+			return nil, err
+		}
+		return decoded.ProveChainBlocks(id), nil
 	}
-	proofs, err := p.replica.ReadChainBlocks(height, id)
+	var proofs []*protocol.BlockProof
+	err := p.replica.VisitBatch(height, func(certificate *protocol.Certificate, body []byte) (err error) {
+		proofs, err = protocol.ExtractChainBlocks(certificate, body, id)
+		return err
+	})
 	return proofs, p.convertLogError(height, err)
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	v3 "github.com/corvane-pay/cairn/internal/engine/v3"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/storage"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
@@ -18,8 +19,10 @@ func TestCertificateWithInvalidVotesIsLeftToAnotherNode(t *testing.T) {
 		&protocol.Body{Blocks: []protocol.Block{{Chain: 7, Height: 1}}})
 	for name, respond := range map[string]func() (any, error){
 		"block proof":     func() (any, error) { return p.encodeBlockProof(batch.ProveBlock(0)) },
-		"canonical batch": func() (any, error) { return p.describeBatch(batch, cairnv1.Encoding_ENCODING_CANONICAL) },
-		"decoded batch":   func() (any, error) { return p.describeBatch(batch, cairnv1.Encoding_ENCODING_UNSPECIFIED) },
+		"canonical batch": func() (any, error) { return p.describeBatch(v3.WrapBatch(batch), cairnv1.Encoding_ENCODING_CANONICAL) },
+		"decoded batch": func() (any, error) {
+			return p.describeBatch(v3.WrapBatch(batch), cairnv1.Encoding_ENCODING_UNSPECIFIED)
+		},
 		"position": func() (any, error) {
 			return p.describePosition(batch.Certificate, &cairnv1.ReadOptions{IncludeProof: true})
 		},

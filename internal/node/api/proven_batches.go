@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
@@ -71,7 +72,7 @@ func (s *proofSearch) verifyNextBatch(ctx context.Context, source *nodepool.Endp
 		}
 	}
 	s.partition.floor.raiseTo(height)
-	return buildBatchResponse(batch, encoding), nil
+	return buildBatchResponse(batch, encoding)
 }
 
 type batchStream = connect.ServerStreamForClient[cairnv1.StreamBatchesResponse]
@@ -86,7 +87,7 @@ func openBatchStream(ctx context.Context, source *nodepool.Endpoint, partition p
 
 // visitRemoteBatches passes the verified batches of endpoint from first to visit, which must report isDone by last.
 func (s *Server) visitRemoteBatches(ctx context.Context, endpoint *nodepool.Endpoint, partition protocol.PartitionID, first, last uint64,
-	visit func(*protocol.CertifiedBatch) (isDone bool, err error),
+	visit func(*engine.Batch) (isDone bool, err error),
 ) error {
 	ctx, cancel := context.WithCancel(nodepool.WithSizeCheck(ctx, nil)) // The batches are no part of a response.
 	defer cancel()
@@ -116,7 +117,7 @@ func (s *Server) visitRemoteBatches(ctx context.Context, endpoint *nodepool.Endp
 // verifyBatchInSlot is verifyRemoteBatch for any epoch, charged to the client of ctx.
 func (s *Server) verifyBatchInSlot(ctx context.Context, endpoint *nodepool.Endpoint, partition protocol.PartitionID, height protocol.BatchHeight,
 	response *cairnv1.StreamBatchesResponse,
-) (*protocol.CertifiedBatch, error) {
+) (*engine.Batch, error) {
 	certificate, err := codec.Decode[protocol.Certificate](response.Certificate)
 	if err != nil {
 		return nil, err

@@ -10,6 +10,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
+	v3 "github.com/corvane-pay/cairn/internal/engine/v3"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
@@ -67,7 +68,10 @@ func (n ledgerStub) GetBlock(_ context.Context, request *cairnv1.GetBlockRequest
 
 func (n ledgerStub) StreamBatches(_ context.Context, request *cairnv1.StreamBatchesRequest, stream *connect.ServerStream[cairnv1.StreamBatchesResponse]) error {
 	for _, batch := range n.listBatches(request.AfterBatchHeight) {
-		response := buildBatchResponse(batch, cairnv1.Encoding_ENCODING_BOTH)
+		response, err := buildBatchResponse(v3.WrapBatch(batch), cairnv1.Encoding_ENCODING_BOTH)
+		if err != nil {
+			return err
+		}
 		if response.BatchHeight == n.forgedHeight {
 			response.Batch, response.Body = &cairnv1.Batch{}, n.batches[0].Summary.Encoded
 		}

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 )
@@ -19,13 +20,15 @@ const (
 
 // batchProver proves many entries or blocks of one batch. It builds each hash tree at its first use.
 type batchProver struct {
+	source         *engine.Batch
 	batch          *protocol.CertifiedBatch
 	getEntryProver func() *protocol.EntryProver
 	getBlockTree   func() merkle.ListTree
 }
 
-func newBatchProver(batch *protocol.CertifiedBatch) *batchProver {
+func newBatchProver(source *engine.Batch, batch *protocol.CertifiedBatch) *batchProver {
 	return &batchProver{
+		source:         source,
 		batch:          batch,
 		getEntryProver: sync.OnceValue(func() *protocol.EntryProver { return protocol.NewEntryProver(batch) }),
 		getBlockTree:   sync.OnceValue(func() merkle.ListTree { return merkle.NewListTree(batch.Summary.BlockHashes) }),
@@ -70,22 +73,26 @@ func (c *proverCache) findProverLocked(height protocol.BatchHeight) *batchProver
 	return nil
 }
 
-// proveEntry is batch.ProveEntry.
-func (c *proverCache) proveEntry(batch *protocol.CertifiedBatch, chain protocol.ChainID, leg protocol.LegID) *protocol.EntryProof {
+// proveEntry is protocol.CertifiedBatch.ProveEntry.
+func (c *proverCache) proveEntry(batch *engine.Batch, chain protocol.ChainID, leg protocol.LegID) (*protocol.EntryProof, error) {
 	prover := c.findProver(batch.Certificate.Header.Height)
-	if prover == nil || prover.batch != batch {
-		if leg.Index < minCachedLegIndex {
-			return batch.ProveEntry(chain, leg)
+	if prover == nil || prover.source != batch {
+		decoded, err := engine.UnwrapBatch(batch)
+		if err != nil {
+			return nil, err
 		}
-		prover = newBatchProver(batch)
+		if leg.Index < minCachedLegIndex {
+			return decoded.ProveEntry(chain, leg), nil
+		}
+		prover = newBatchProver(batch, decoded)
 		c.addProver(prover)
 	}
-	return prover.getEntryProver().ProveEntry(chain, leg)
+	return prover.getEntryProver().ProveEntry(chain, leg), nil
 }
 
 // offerBatch caches what readBatch returns for height, unless the cache is full or is loading a batch. Decoding
 // a batch costs more than extracting one block, so searches that alternate between many batches must not evict.
-func (c *proverCache) offerBatch(height protocol.BatchHeight, readBatch func(protocol.BatchHeight) (*protocol.CertifiedBatch, error)) {
+func (c *proverCache) offerBatch(height protocol.BatchHeight, readBatch func(protocol.BatchHeight) (*engine.Batch, error)) {
 	if !c.loadMutex.TryLock() {
 		return
 	}
@@ -96,8 +103,12 @@ func (c *proverCache) offerBatch(height protocol.BatchHeight, readBatch func(pro
 	if !isNeeded {
 		return
 	}
-	if batch, err := readBatch(height); err == nil { // After a failure, each search reads its own block.
-		c.addProver(newBatchProver(batch))
+	batch, err := readBatch(height)
+	if err != nil {
+		return // Each search then reads its own block.
+	}
+	if decoded, err := engine.UnwrapBatch(batch); err == nil {
+		c.addProver(newBatchProver(batch, decoded))
 	}
 }
 
@@ -125,17 +136,21 @@ func hasPayrollLeg(block *protocol.Block) bool {
 	return slices.ContainsFunc(block.Consumed, isPayrollLeg) || slices.ContainsFunc(block.Outgoing, isPayrollLeg)
 }
 
-// readSearchedBatch is readBatch for a search that scans the log. It caches a batch with a payroll, which the searches for its other recipients pass too.
+// readSearchedBatch is readDecodedBatch for a search that scans the log. It caches a batch with a payroll, which the searches for its other recipients pass too.
 func (p *partition) readSearchedBatch(height protocol.BatchHeight) (*protocol.CertifiedBatch, error) {
 	if batch := p.findRecentBatch(height); batch != nil {
-		return batch, nil
+		return engine.UnwrapBatch(batch)
 	}
 	batch, err := p.readBatch(height)
-	for index := 0; err == nil && index < len(batch.Body.Blocks); index++ {
-		if hasPayrollLeg(&batch.Body.Blocks[index]) {
-			p.provers.offerBatch(height, func(protocol.BatchHeight) (*protocol.CertifiedBatch, error) { return batch, nil })
+	if err != nil {
+		return nil, err
+	}
+	decoded, err := engine.UnwrapBatch(batch)
+	for index := 0; err == nil && index < len(decoded.Body.Blocks); index++ {
+		if hasPayrollLeg(&decoded.Body.Blocks[index]) {
+			p.provers.offerBatch(height, func(protocol.BatchHeight) (*engine.Batch, error) { return batch, nil })
 			break
 		}
 	}
-	return batch, err
+	return decoded, err
 }

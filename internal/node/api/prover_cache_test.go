@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/receipt"
+	v3 "github.com/corvane-pay/cairn/internal/engine/v3"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
@@ -26,7 +27,7 @@ func startPayrollProver(t *testing.T, legCount int) (*partition, *protocol.Certi
 	block := protocol.Block{Chain: payerID, Height: 1, Operations: []protocol.ExecutedOperation{{Operation: *operation, Result: protocol.ResultApplied}}}
 	batch := committee.CertifyBatch(protocol.Header{Height: 1}, &protocol.Body{Blocks: []protocol.Block{block}})
 	p := newPartition(0, "validator", nil, committee.NewVerifier(t))
-	p.recent[1] = batch
+	p.recent[1] = v3.WrapBatch(batch)
 	proof := batch.ProveBlock(0)
 	return p, batch, func(index uint16) []byte {
 		encoded, err := p.encodeEntryProof(proof, &cairnv1.LegSelector{Payer: uint64(payerID), OperationId: operation.ID[:], Index: uint32(index)})
@@ -40,13 +41,16 @@ func TestReceiptsOfAPayrollsLegsShareOneReadOfItsBatch(t *testing.T) {
 		const legCount = 100
 		p, batch, proveLeg := startPayrollProver(t, legCount)
 		proveLeg(minCachedLegIndex)
+		applied := p.recent[1]
 		p.recent[1] = nil
-		require.Same(t, batch, p.findRecentBatch(1))
+		require.Same(t, applied, p.findRecentBatch(1))
 		require.NotNil(t, p.provers.findProver(1))
 		for index := range uint16(legCount) {
 			leg := protocol.LegID{Payer: payerID, OperationID: batch.Body.Blocks[0].Operations[0].Operation.ID, Index: index}
 			require.Equal(t, codec.Encode(batch.ProveEntry(payerID, leg)), proveLeg(index))
-			require.Nil(t, p.provers.proveEntry(batch, payerID+1, leg))
+			proof, err := p.provers.proveEntry(applied, payerID+1, leg)
+			require.NoError(t, err)
+			require.Nil(t, proof)
 		}
 		time.Sleep(cachedProverLifetime + time.Second)
 		require.Nil(t, p.findRecentBatch(1))

@@ -7,8 +7,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/corvane-pay/cairn/internal/ledger"
-	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/replica"
@@ -87,68 +86,69 @@ func readState[T any](ctx context.Context, p *partition, options *cairnv1.ReadOp
 
 // readChainView returns a chain at block height minHeight or above. Only a refusal
 // or a wait for a minimum height goes through the replica's loop.
-func (p *partition) readChainView(ctx context.Context, id, minHeight uint64, options *cairnv1.ReadOptions) (ledger.ChainView, *cairnv1.Position, error) {
+func (p *partition) readChainView(ctx context.Context, id, minHeight uint64, options *cairnv1.ReadOptions) (engine.ChainView, *cairnv1.Position, error) {
 	minimum, err := p.findReadMinimum(options)
 	if err != nil {
-		return ledger.ChainView{}, nil, err
+		return engine.ChainView{}, nil, err
 	}
-	peeked, ok := p.replica.PeekChain(protocol.ChainID(id))
+	peeked, ok := p.replica.PeekChain(protocol.ChainID(id), options.GetIncludeProof())
 	if ok && uint64(peeked.Chain.Height()) >= minHeight && peeked.Certificate.Header.Height >= minimum {
 		position, err := p.describePosition(peeked.Certificate, options)
 		return peeked, position, err
 	}
 	options = &cairnv1.ReadOptions{MinBatchHeight: uint64(minimum), AllowStale: options.GetAllowStale(), IncludeProof: options.GetIncludeProof()}
-	return readState(ctx, p, options, func(view *replica.View) (ledger.ChainView, error) {
-		handle := view.TakeChainHandle(protocol.ChainID(id))
-		read, err := handle.Load()
+	return readState(ctx, p, options, func(view *replica.View) (engine.ChainView, error) {
+		read, err := view.TakeChainHandles([]protocol.ChainID{protocol.ChainID(id)}, options.IncludeProof).Load(0)
 		if err == nil && uint64(read.Chain.Height()) < minHeight {
 			err = fmt.Errorf("chain %d is at height %d, %w %d", id, read.Chain.Height(), errBelowMinimum, minHeight)
-		} else if minHeight > 0 && errors.Is(err, ledger.ErrUnknownChain) {
+		} else if minHeight > 0 && errors.Is(err, engine.ErrUnknownChain) {
 			err = fmt.Errorf("chain %d has no block, and is %w %d", id, errBelowMinimum, minHeight)
 		}
 		return read, err
 	})
 }
 
-// takeChainHandles returns the handles of ids, which the caller loads outside the loop.
-func takeChainHandles(view *replica.View, ids []protocol.ChainID) []ledger.ChainHandle {
-	handles := make([]ledger.ChainHandle, len(ids))
-	for index, id := range ids {
-		handles[index] = view.TakeChainHandle(id)
-	}
-	return handles
-}
-
-// readChainHandles returns the handles of ids at one position.
-func (p *partition) readChainHandles(ctx context.Context, ids []protocol.ChainID, options *cairnv1.ReadOptions) ([]ledger.ChainHandle, *cairnv1.Position, error) {
-	return readState(ctx, p, options, func(view *replica.View) ([]ledger.ChainHandle, error) { return takeChainHandles(view, ids), nil })
+// readChainHandles returns the handles of ids at one position. The caller loads them outside the loop.
+func (p *partition) readChainHandles(ctx context.Context, ids []protocol.ChainID, options *cairnv1.ReadOptions) (engine.ChainHandles, *cairnv1.Position, error) {
+	return readState(ctx, p, options, func(view *replica.View) (engine.ChainHandles, error) {
+		return view.TakeChainHandles(ids, options.GetIncludeProof()), nil
+	})
 }
 
 // readChain returns the current version of a chain, which is immutable.
-func (p *partition) readChain(ctx context.Context, id uint64, options *cairnv1.ReadOptions) (*chain.Chain, *cairnv1.Position, error) {
+func (p *partition) readChain(ctx context.Context, id uint64, options *cairnv1.ReadOptions) (engine.Chain, *cairnv1.Position, error) {
 	view, position, err := p.readChainView(ctx, id, 0, options)
 	return view.Chain, position, err
 }
 
 // readChainOrPlaceholder is readChain, except that an unknown chain is at height 0.
-func (p *partition) readChainOrPlaceholder(ctx context.Context, id protocol.ChainID, options *cairnv1.ReadOptions) (*chain.Chain, *cairnv1.Position, error) {
+func (p *partition) readChainOrPlaceholder(ctx context.Context, id protocol.ChainID, options *cairnv1.ReadOptions) (engine.Chain, *cairnv1.Position, error) {
 	current, position, err := p.readChain(ctx, uint64(id), options)
-	if !errors.Is(err, ledger.ErrUnknownChain) {
+	if !errors.Is(err, engine.ErrUnknownChain) {
 		return current, position, err
 	}
 	handles, position, err := p.readChainHandles(ctx, []protocol.ChainID{id}, options)
 	if err == nil {
-		current, err = loadChainOrPlaceholder(id, &handles[0])
+		current, err = loadChainOrPlaceholder(handles, 0)
 	}
 	return current, position, err
 }
 
-func loadChainOrPlaceholder(id protocol.ChainID, handle *ledger.ChainHandle) (*chain.Chain, error) {
-	view, err := handle.Load()
-	if errors.Is(err, ledger.ErrUnknownChain) {
-		return chain.NewPlaceholder(id, nil), nil
+func loadChainOrPlaceholder(handles engine.ChainHandles, index int) (engine.Chain, error) {
+	view, err := handles.Load(index)
+	if errors.Is(err, engine.ErrUnknownChain) {
+		return view.Chain, nil
 	}
 	return view.Chain, err
+}
+
+// getChannelView refuses a request for the channels or the outbox of a chain whose protocol version has none.
+func getChannelView(current engine.Chain) (engine.ChannelView, error) {
+	channels, hasChannels := current.(engine.ChannelView)
+	if !hasChannels {
+		return nil, newRequestError("chain %d has no channels: only protocol versions 1 to %d have them", current.ID(), protocol.Version3)
+	}
+	return channels, nil
 }
 
 // readPosition returns the latest position.

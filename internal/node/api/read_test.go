@@ -10,8 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/lab/fault"
-	"github.com/corvane-pay/cairn/internal/ledger"
 	"github.com/corvane-pay/cairn/internal/ledger/genesis"
 	"github.com/corvane-pay/cairn/internal/node/eventloop"
 	"github.com/corvane-pay/cairn/internal/node/peer"
@@ -213,13 +213,13 @@ func TestReadOfGarbageCollectedVersionDoesNotRefuseTheChain(t *testing.T) {
 	f.loop.interceptTask = nil
 	f.saveChannels(t, 500)
 	f.runLoopInline()
-	_, pageErr := version.ReadChannel(250)
-	_, headErr := handles[0].Load()
+	_, pageErr := version.(engine.ChannelView).ReadChannel(250)
+	_, headErr := handles.Load(0)
 	for _, id := range []protocol.ChainID{payerID, 250} {
 		_, _, err = f.partition.readChain(t.Context(), uint64(id), nil)
 		require.NoError(t, err)
 	}
-	require.ErrorIs(t, pageErr, ledger.ErrVersionExpired)
-	require.ErrorIs(t, headErr, ledger.ErrVersionExpired)
+	require.ErrorIs(t, pageErr, engine.ErrVersionExpired)
+	require.ErrorIs(t, headErr, engine.ErrVersionExpired)
 	require.True(t, convertError(pageErr).Retryable)
 }

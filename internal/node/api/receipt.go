@@ -48,7 +48,10 @@ func (p *partition) encodeEntryProof(proof *protocol.BlockProof, selector *cairn
 		return nil, err
 	}
 	leg := protocol.LegID{Payer: protocol.ChainID(selector.Payer), OperationID: protocol.OperationID(selector.OperationId), Index: uint16(selector.Index)}
-	entry := p.provers.proveEntry(batch, proof.Block.Chain, leg)
+	entry, err := p.provers.proveEntry(batch, proof.Block.Chain, leg)
+	if err != nil {
+		return nil, err
+	}
 	if entry == nil {
 		return nil, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_FOUND,
 			"block %d of chain %d has no entry for leg %d of payment %v", proof.Block.Height, proof.Block.Chain, leg.Index, leg.OperationID)

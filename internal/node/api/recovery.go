@@ -42,8 +42,8 @@ func (s *Server) GetRecoveryLog(ctx context.Context, request *cairnv1.GetRecover
 			return nil, err
 		}
 		certificate := codec.Encode(batch.Certificate)
-		response.Certificates, response.Bodies = append(response.Certificates, certificate), append(response.Bodies, batch.Summary.Encoded)
-		byteCount += len(certificate) + len(batch.Summary.Encoded)
+		response.Certificates, response.Bodies = append(response.Certificates, certificate), append(response.Bodies, batch.Body.Encoded())
+		byteCount += len(certificate) + len(batch.Body.Encoded())
 	}
 	return response, nil
 }

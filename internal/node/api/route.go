@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
-	"github.com/corvane-pay/cairn/internal/ledger"
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
@@ -155,7 +155,7 @@ func (s *Server) routeRequest(to destination, r route) error {
 
 func (s *Server) serveOnHost(p *partition, to destination, r route) error {
 	err := r.serve(p)
-	if errors.Is(err, ledger.ErrUnknownChain) {
+	if errors.Is(err, engine.ErrUnknownChain) {
 		err = cmp.Or(p.checkFreshness(nil), err) // An error cannot be marked as stale.
 	}
 	failure := convertError(err)

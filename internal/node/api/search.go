@@ -9,7 +9,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
 	"github.com/corvane-pay/cairn/internal/clientlib/receipt"
-	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/replica"
@@ -149,7 +149,7 @@ func (p *partition) searchBlockAtHeight(ctx context.Context, request *cairnv1.Fi
 type blockSearch struct {
 	partition *partition
 	reader    *history.Reader
-	current   *chain.Chain
+	current   engine.Chain
 	found     *protocol.BlockProof
 	// slot is renewed after each batch or index file, so that a long search does not block the client's other reads.
 	slot *lazyReadSlot
@@ -213,7 +213,11 @@ func newExpiryError(network *protocol.Network, sender protocol.ChainID, id proto
 
 // findMessage tries the batches in candidates before it scans the history.
 func (b *blockSearch) findMessage(hop receipt.PendingHop, candidates iter.Seq[protocol.BatchHeight]) error {
-	channel, err := b.current.ReadChannel(hop.Sender)
+	channels, err := getChannelView(b.current)
+	if err != nil {
+		return err
+	}
+	channel, err := channels.ReadChannel(hop.Sender)
 	if err != nil || channel.Received < hop.Sequence {
 		return err
 	}

@@ -9,7 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
-	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/storage/history"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
@@ -111,7 +111,7 @@ func (w *statementWriter) writeStatement(ctx context.Context, p *partition) erro
 // readClosedPeriod returns the end of a statement's period, and the chain at a
 // position after which no batch can fall into the period. It calls sendHeartbeat during a long wait.
 func (p *partition) readClosedPeriod(ctx context.Context, request *cairnv1.StreamStatementRequest, sendHeartbeat func() error,
-) (*chain.Chain, *cairnv1.Position, int64, error) {
+) (engine.Chain, *cairnv1.Position, int64, error) {
 	position, err := p.readPosition(ctx, newHistoryOptions(0)) // On a stale node, the wait below fails.
 	err = cmp.Or(err, p.replica.CheckChain(protocol.ChainID(request.Chain)))
 	now := max(position.GetTimestampMs(), time.Now().UnixMilli())

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
-	"github.com/corvane-pay/cairn/internal/replica/statesync"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -128,7 +128,7 @@ func describeLedger(status *replica.Status, now time.Time) *cairnv1.LedgerStatus
 	return described
 }
 
-func describeRestore(progress *statesync.Progress, now time.Time) *cairnv1.RestoreStatus {
+func describeRestore(progress *engine.RestoreProgress, now time.Time) *cairnv1.RestoreStatus {
 	if progress.StartTime.IsZero() {
 		return nil
 	}

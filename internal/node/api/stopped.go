@@ -3,7 +3,7 @@ package api
 import (
 	"errors"
 
-	"github.com/corvane-pay/cairn/internal/ledger"
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
@@ -46,7 +46,7 @@ func (p *partition) checkNotStopped(coversChain chainFilter) error {
 		return cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_STOPPED, "partition %d is %s", p.id, explainPhase(status))
 	}
 	for _, unavailable := range status.UnavailableChains {
-		if unavailable.State == ledger.StateStopped && coversChain(unavailable.Chain) {
+		if unavailable.State == engine.StateStopped && coversChain(unavailable.Chain) {
 			return unavailable.BuildError()
 		}
 	}
@@ -54,10 +54,10 @@ func (p *partition) checkNotStopped(coversChain chainFilter) error {
 }
 
 // checkBatchNotStopped refuses a batch with an ordinary or checkpoint block of a stopped chain.
-func (p *partition) checkBatchNotStopped(batch *protocol.CertifiedBatch) error {
-	for index := range batch.Body.BlockCount() {
+func (p *partition) checkBatchNotStopped(batch *engine.Batch) error {
+	for id := range batch.Body.IterateChains {
 		// A restart would not help a refused chain, and its certified blocks do not depend on its snapshot.
-		if err := p.replica.CheckChain(batch.Body.GetBlock(index).Chain); errors.Is(err, ledger.ErrChainStopped) {
+		if err := p.replica.CheckChain(id); errors.Is(err, engine.ErrChainStopped) {
 			return err
 		}
 	}

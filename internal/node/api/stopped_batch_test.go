@@ -5,8 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/engine"
+	v3 "github.com/corvane-pay/cairn/internal/engine/v3"
 	"github.com/corvane-pay/cairn/internal/lab/fault"
-	"github.com/corvane-pay/cairn/internal/ledger"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
@@ -15,9 +16,9 @@ func TestBatchWithACheckpointOfAStoppedChainIsRefused(t *testing.T) {
 	f.faults.Set(fault.Settings{FailWrites: fault.Rule{Probability: 1, Chain: new(payerID)}})
 	f.saveChannels(t, 1)
 	checkCheckpoint := func(id protocol.ChainID) error {
-		return f.partition.checkBatchNotStopped(&protocol.CertifiedBatch{Body: &protocol.Body{Checkpoints: []protocol.Block{{Chain: id}}}})
+		return f.partition.checkBatchNotStopped(v3.WrapBatch(&protocol.CertifiedBatch{Body: &protocol.Body{Checkpoints: []protocol.Block{{Chain: id}}}}))
 	}
 
-	require.ErrorIs(t, checkCheckpoint(payerID), ledger.ErrChainStopped)
+	require.ErrorIs(t, checkCheckpoint(payerID), engine.ErrChainStopped)
 	require.NoError(t, checkCheckpoint(payerID+1))
 }

@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
+	v3 "github.com/corvane-pay/cairn/internal/engine/v3"
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
@@ -88,7 +89,7 @@ func (m *traceModel) deliverMessages(sender, recipient protocol.ChainID, limit i
 
 func (m *traceModel) lookUpChannels(lookups []*channelLookup) {
 	for _, lookup := range lookups {
-		state, err := describeChannels(m.chains[protocol.ChainID(lookup.query.Chain)], lookup.query)
+		state, err := describeChannels(v3.WrapChain(m.chains[protocol.ChainID(lookup.query.Chain)]), lookup.query)
 		require.NoError(m.t, err)
 		lookup.state, lookup.batchHeight = state, uint64(m.context.BatchHeight)
 	}

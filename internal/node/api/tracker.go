@@ -9,6 +9,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
@@ -70,7 +71,7 @@ func (w *creditWaiter) resolve(result *cairnv1.CreditResult) {
 // That index may miss a credit: an old one, one in a batch that a restore skipped,
 // or a refund by a relay. So a query that stays unanswered also goes to a creditLookup.
 type creditTracker struct {
-	batches    chan *protocol.CertifiedBatch
+	batches    chan *engine.Batch
 	traceEarly chan struct{}
 
 	mutex sync.Mutex
@@ -96,7 +97,7 @@ func (c indexedCredit) buildResult() *cairnv1.CreditResult {
 
 func newCreditTracker() *creditTracker {
 	return &creditTracker{
-		batches:    make(chan *protocol.CertifiedBatch, maxQueuedBatches),
+		batches:    make(chan *engine.Batch, maxQueuedBatches),
 		traceEarly: make(chan struct{}, 1),
 		recent:     map[apiconv.CreditKey]indexedCredit{},
 		older:      map[apiconv.CreditKey]indexedCredit{},
@@ -105,7 +106,7 @@ func newCreditTracker() *creditTracker {
 }
 
 // addBatch queues batch for the index, or drops it if the queue is full.
-func (t *creditTracker) addBatch(batch *protocol.CertifiedBatch) {
+func (t *creditTracker) addBatch(batch *engine.Batch) {
 	select {
 	case t.batches <- batch:
 	default:
@@ -124,23 +125,24 @@ func (t *creditTracker) indexBatches(ctx context.Context) {
 	}
 }
 
-func (t *creditTracker) indexBatch(batch *protocol.CertifiedBatch, now time.Time) {
+func (t *creditTracker) indexBatch(batch *engine.Batch, now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if now.Sub(t.rotatedAt) > creditRetention {
 		clear(t.older)
 		t.recent, t.older, t.rotatedAt = t.older, t.recent, now
 	}
-	for index := range batch.Body.Blocks {
-		block := &batch.Body.Blocks[index]
-		for key, status := range apiconv.IterateCredits(block) {
-			credit := indexedCredit{block.Height, batch.Certificate.Header.Height, status}
-			t.recent[key] = credit
-			if waiters, ok := t.waiters[key]; ok {
-				delete(t.waiters, key)
-				for _, waiter := range waiters {
-					waiter.resolve(credit.buildResult())
-				}
+	for message := range batch.Body.IterateConsumed {
+		key, status, isCredit := apiconv.DescribeCredit(message)
+		if !isCredit {
+			continue
+		}
+		credit := indexedCredit{message.BlockHeight, batch.Certificate.Header.Height, status}
+		t.recent[key] = credit
+		if waiters, ok := t.waiters[key]; ok {
+			delete(t.waiters, key)
+			for _, waiter := range waiters {
+				waiter.resolve(credit.buildResult())
 			}
 		}
 	}

@@ -7,7 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/engine"
+	v3 "github.com/corvane-pay/cairn/internal/engine/v3"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
@@ -26,7 +27,7 @@ func TestMatchOfAWeakDigestIsComparedWithTheBlock(t *testing.T) {
 	colliding.Legs = []protocol.Leg{{Recipient: 2, Amount: 900_000}}
 	block := protocol.Block{Chain: 7, Height: 1, Operations: []protocol.ExecutedOperation{{Operation: executed, Result: protocol.ResultApplied}}}
 	batch := f.committee.CertifyBatch(protocol.Header{Height: 1000, ReplayFrom: 1}, &protocol.Body{Blocks: []protocol.Block{block}})
-	result := replica.Result{Outcome: chain.Outcome{Result: protocol.ResultApplied, BlockHeight: 1, BatchHeight: 1000}, Repeated: true, MayConflict: true}
+	result := replica.Result{Outcome: engine.Outcome{Result: protocol.ResultApplied, BlockHeight: 1, BatchHeight: 1000}, Repeated: true, MayConflict: true}
 	getAnswer := func(operation protocol.Operation, fetched *protocol.BlockProof, fetchErr error) (answer *cairnv1.SubmitResult) {
 		entry := &submission{operation: &operation, deliver: func(delivered *cairnv1.SubmitResult) { answer = delivered }}
 		f.partition.answerWeakMatches([]weakMatch{{entry, result}}, func(*protocol.Operation) (*protocol.BlockProof, error) { return fetched, fetchErr })
@@ -37,7 +38,7 @@ func TestMatchOfAWeakDigestIsComparedWithTheBlock(t *testing.T) {
 	require.True(t, getAnswer(executed, nil, context.DeadlineExceeded).Error.GetRetryable(), "a node that is down may have the block")
 	require.Equal(t, cairnv1.Status_STATUS_SENT, getAnswer(executed, batch.ProveBlock(0), nil).Status)
 	require.Equal(t, cairnv1.ErrorReason_ERROR_REASON_CONFLICT, getAnswer(colliding, batch.ProveBlock(0), nil).Error.GetReason())
-	f.partition.handleBatch(batch)
+	f.partition.handleBatch(v3.WrapBatch(batch))
 	require.Equal(t, cairnv1.Status_STATUS_SENT, getAnswer(executed, nil, storage.ErrPruned).Status)
 	require.Equal(t, cairnv1.ErrorReason_ERROR_REASON_CONFLICT, getAnswer(colliding, nil, storage.ErrPruned).Error.GetReason())
 }
@@ -49,7 +50,7 @@ func TestLocalSubmissionIsComparedWithTheBlockOfAnotherNode(t *testing.T) {
 	server, _ := f.startRestoringHost(t)
 	answers := make(chan *cairnv1.SubmitResult, 1)
 	entry := &submission{operation: newTransfer(now, 2), deliver: func(answer *cairnv1.SubmitResult) { answers <- answer }}
-	result := replica.Result{Outcome: chain.Outcome{Result: protocol.ResultApplied, BatchHeight: 100}, MayConflict: true}
+	result := replica.Result{Outcome: engine.Outcome{Result: protocol.ResultApplied, BatchHeight: 100}, MayConflict: true}
 	server.newWeakMatchQueue(t.Context(), newReadFixture(t).partition).addItem(weakMatch{entry, result})
 	require.Equal(t, cairnv1.ErrorReason_ERROR_REASON_CONFLICT, (<-answers).Error.GetReason())
 
@@ -65,7 +66,7 @@ func TestMatchOfAWeakDigestIsUnknownIfNoNodeHasTheBlock(t *testing.T) {
 	answers := make(chan *cairnv1.SubmitResult, 1)
 	neverExecuted := &submission{operation: newTransfer(time.Now(), 2), deliver: func(answer *cairnv1.SubmitResult) { answers <- answer }}
 	// In versions 1 and 2, this is the result for any operation with the ID and the first 8 digest bytes of an executed one.
-	result := replica.Result{Outcome: chain.Outcome{Result: protocol.ResultApplied, BatchHeight: 100}, Repeated: true, MayConflict: true}
+	result := replica.Result{Outcome: engine.Outcome{Result: protocol.ResultApplied, BatchHeight: 100}, Repeated: true, MayConflict: true}
 
 	server.newWeakMatchQueue(t.Context(), newReadFixture(t).partition).addItem(weakMatch{neverExecuted, result})
 

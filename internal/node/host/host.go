@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/corvane-pay/cairn/internal/engine/versions"
 	"github.com/corvane-pay/cairn/internal/lab/fault"
 	"github.com/corvane-pay/cairn/internal/ledger/genesis"
 	"github.com/corvane-pay/cairn/internal/node/peer"
@@ -133,7 +134,7 @@ func (h *Host) preparePartition(shared *Config, partition protocol.PartitionID, 
 		ImportGenesis: func() error {
 			h.importSlots <- struct{}{}
 			defer func() { <-h.importSlots }()
-			return genesis.ImportPartition(shared.Genesis, partition, shared.Accounts, files.store)
+			return versions.ImportGenesis(shared.Genesis, partition, shared.Accounts, files.store)
 		},
 		IsRejoining: h.IsRejoining, IsNodePruningPending: h.isPruningPending, ListHostedTips: h.listTips,
 		AdmitsForgeries: func() bool { return shared.Faults.Settings().AdmitForgeries },

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/corvane-pay/cairn/internal/engine/versions"
 	"github.com/corvane-pay/cairn/internal/ledger/genesis"
 	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/ops/governance"
@@ -107,7 +108,7 @@ func (o *genesisOptions) createNetwork(command *cobra.Command, entryPaths []stri
 	}
 	document.Timestamp = protocol.NewTimestamp(time.Now())
 	document.LaunchDeadline = document.Timestamp.Add(o.launchWindow)
-	if err := genesis.CommitAccounts(document, genesis.IterateSlice(accounts)); err != nil {
+	if err := versions.CommitAccounts(document, genesis.IterateSlice(accounts)); err != nil {
 		return err
 	}
 	result := map[string]any{

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apitls"
+	"github.com/corvane-pay/cairn/internal/engine/versions"
 	"github.com/corvane-pay/cairn/internal/ledger/genesis"
 	"github.com/corvane-pay/cairn/internal/node"
 	"github.com/corvane-pay/cairn/internal/node/access"
@@ -105,7 +106,7 @@ func (r *Report) checkAccess(configuration *config.Node) {
 
 func (r *Report) checkAccounts(configuration *config.Node, expected *protocol.Genesis) {
 	actual := *expected
-	err := genesis.CommitAccounts(&actual, genesis.IterateFile(configuration.AccountsFile))
+	err := versions.CommitAccounts(&actual, genesis.IterateFile(configuration.AccountsFile))
 	if err == nil && actual.Network().ID != expected.Network().ID {
 		err = fmt.Errorf("%s belongs to another genesis file", configuration.AccountsFile)
 	}

@@ -77,7 +77,7 @@ func (n *Node) importPeriodStart(ctx context.Context, p *period, store *storage.
 		if err := store.DeleteAll(); err != nil {
 			return err
 		}
-		return genesis.ImportPartition(n.Genesis, p.partition.id, genesis.IterateFile(n.Config.AccountsFile), store)
+		return versions.ImportGenesis(n.Genesis, p.partition.id, genesis.IterateFile(n.Config.AccountsFile), store)
 	}
 	_, err := n.readStoredSnapshot(ctx, p.snapshots[0], nil, store)
 	for _, snapshot := range p.snapshots[1:] {

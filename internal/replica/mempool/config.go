@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/engine"
-	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
@@ -60,14 +59,10 @@ type Config struct {
 	Forward func(to protocol.PublicKey, operations []*protocol.Operation)
 }
 
-func convertOutcome(outcome engine.Outcome) chain.Outcome {
-	return chain.Outcome{Result: outcome.Result, BlockHeight: outcome.BlockHeight, BatchHeight: outcome.BatchHeight}
-}
-
 // Result is the answer to a submitted operation.
 type Result struct {
 	// Outcome is certified and durable, if Err is nil.
-	Outcome chain.Outcome
+	Outcome engine.Outcome
 	// Repeated reports that the operation had executed before it was submitted.
 	Repeated bool
 	// MayConflict reports that only a weak digest matched, so Outcome

@@ -174,7 +174,7 @@ func (p *Pool) ResolveBatch(header *protocol.Header, outcomes iter.Seq2[*engine.
 		case executed == nil:
 			continue
 		case p.ledger.IsRunning(request.Operation.Chain):
-			p.finishEntry(executed, Result{Outcome: convertOutcome(outcome)})
+			p.finishEntry(executed, Result{Outcome: outcome})
 		case !p.finishIfDecided(executed):
 			continue
 		}

@@ -22,7 +22,7 @@ func (p *Pool) findResult(request *engine.Request) (sender engine.Sender, result
 	case err != nil:
 		err = fmt.Errorf("%w: chain %d: %w", engine.ErrChainRefused, operation.Chain, err)
 	case hasOutcome && outcome.MatchesDigest(request.Digest):
-		return nil, Result{Outcome: convertOutcome(outcome), Repeated: true, MayConflict: outcome.HasWeakDigest}, true
+		return nil, Result{Outcome: outcome, Repeated: true, MayConflict: outcome.HasWeakDigest}, true
 	case hasOutcome:
 		err = fmt.Errorf("%w: %s in block %d of chain %d", ErrConflict, operation.ID, outcome.BlockHeight, operation.Chain)
 	case sender.IsOutcomeDropped(operation.ID):

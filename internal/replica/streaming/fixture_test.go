@@ -90,7 +90,7 @@ func (b *testBatch) CountItems() engine.BodyCounts {
 
 func (b *testBatch) IterateConsumed(yield func(engine.ConsumedMessage) bool) {
 	for _, message := range b.taken {
-		if !yield(engine.ConsumedMessage{Recipient: message.Recipient}) {
+		if !yield(engine.ConsumedMessage{Message: &message.Message, Chain: message.Recipient}) {
 			return
 		}
 	}
