@@ -42,7 +42,7 @@ linters:
               pkg: github.com/corvane-pay/cairn
               desc: imports point downward only
         formats:
-          files: ["**/internal/{protocol,protocol/accumulator,protocol/merkle,protocol/protocoltest,protocol/v4,recovery,replica/timing}/*.go", "!$test"]
+          files: ["**/internal/{engine,protocol,protocol/accumulator,protocol/merkle,protocol/protocoltest,protocol/v4,recovery,replica/timing}/*.go", "!$test"]
           list-mode: lax
           allow:
             - github.com/corvane-pay/cairn/internal/cpucache$
@@ -57,6 +57,7 @@ linters:
           files: ["**/internal/{ledger/chain,replica/consensus}/*.go", "!$test"]
           list-mode: lax
           allow:
+            - github.com/corvane-pay/cairn/internal/engine$
             - github.com/corvane-pay/cairn/internal/recovery$
             - github.com/corvane-pay/cairn/internal/replica/timing$
             - github.com/corvane-pay/cairn/internal/cpucache$
@@ -73,6 +74,7 @@ linters:
           files: ["**/internal/ledger/v4/**/*.go", "!$test"]
           list-mode: lax
           allow:
+            - github.com/corvane-pay/cairn/internal/engine$
             - github.com/corvane-pay/cairn/internal/cpucache$
             - github.com/corvane-pay/cairn/internal/multihash$
             - github.com/corvane-pay/cairn/internal/ring$
@@ -125,9 +127,11 @@ linters:
           deny:
             - *other-packages
         replica-components:
-          files: ["**/internal/{ledger,replica/delivery,replica/statesync}/*.go", "!$test"]
+          files: ["**/internal/{ledger,replica/delivery,replica/sources,replica/statesync}/*.go", "!$test"]
           list-mode: lax
           allow:
+            - github.com/corvane-pay/cairn/internal/engine$
+            - github.com/corvane-pay/cairn/internal/replica/sources$
             - github.com/corvane-pay/cairn/internal/cpucache$
             - github.com/corvane-pay/cairn/internal/multihash$
             - github.com/corvane-pay/cairn/internal/ledger/chain$
@@ -139,16 +143,36 @@ linters:
             - github.com/corvane-pay/cairn/internal/storage$
           deny:
             - *other-packages
+        engines:
+          files: ["**/internal/{engine/v3,engine/versions}/*.go", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/corvane-pay/cairn/internal/engine$
+            - github.com/corvane-pay/cairn/internal/engine/v3$
+            - github.com/corvane-pay/cairn/internal/ledger$
+            - github.com/corvane-pay/cairn/internal/ledger/chain$
+            - github.com/corvane-pay/cairn/internal/ledger/genesis$
+            - github.com/corvane-pay/cairn/internal/node/eventloop$
+            - github.com/corvane-pay/cairn/internal/node/peer$
+            - github.com/corvane-pay/cairn/internal/protocol$
+            - github.com/corvane-pay/cairn/internal/protocol/codec$
+            - github.com/corvane-pay/cairn/internal/protocol/merkle$
+            - github.com/corvane-pay/cairn/internal/replica/delivery$
+            - github.com/corvane-pay/cairn/internal/replica/sources$
+            - github.com/corvane-pay/cairn/internal/replica/statesync$
+            - github.com/corvane-pay/cairn/internal/storage$
+          deny:
+            - *other-packages
         replica:
           files: ["**/internal/{replica,replica/batchlog,replica/catchup,replica/mempool,replica/proposer}/*.go", "!$test"]
           list-mode: lax
           allow:
+            - github.com/corvane-pay/cairn/internal/engine$
+            - github.com/corvane-pay/cairn/internal/engine/versions$
             - github.com/corvane-pay/cairn/internal/recovery$
             - github.com/corvane-pay/cairn/internal/replica/timing$
-            - github.com/corvane-pay/cairn/internal/ledger/chain$
             - github.com/corvane-pay/cairn/internal/protocol/codec$
             - github.com/corvane-pay/cairn/internal/replica/consensus$
-            - github.com/corvane-pay/cairn/internal/replica/delivery$
             - github.com/corvane-pay/cairn/internal/replica/batchlog$
             - github.com/corvane-pay/cairn/internal/replica/catchup$
             - github.com/corvane-pay/cairn/internal/replica/mempool$
@@ -157,15 +181,14 @@ linters:
             - github.com/corvane-pay/cairn/internal/protocol/merkle$
             - github.com/corvane-pay/cairn/internal/node/peer$
             - github.com/corvane-pay/cairn/internal/protocol$
-            - github.com/corvane-pay/cairn/internal/replica/statesync$
             - github.com/corvane-pay/cairn/internal/storage$
-            - github.com/corvane-pay/cairn/internal/ledger$
           deny:
             - *other-packages
         client:
           files: ["**/internal/{clientlib/apiconv,clientlib/nodepool,clientlib/receipt}/*.go", "**/client/*.go", "!$test"]
           list-mode: lax
           allow:
+            - github.com/corvane-pay/cairn/internal/engine$
             - github.com/corvane-pay/cairn/internal/hostdial$
             - github.com/corvane-pay/cairn/internal/clientlib/apitls$
             - github.com/corvane-pay/cairn/internal/clientlib/apiconv$
@@ -200,13 +223,14 @@ linters:
           files: ["**/internal/node/api/*.go", "!$test"]
           list-mode: lax
           allow:
+            - github.com/corvane-pay/cairn/internal/engine$
+            - github.com/corvane-pay/cairn/internal/engine/versions$
             - github.com/corvane-pay/cairn/internal/replica/timing$
             - github.com/corvane-pay/cairn/internal/node/access$
             - github.com/corvane-pay/cairn/internal/clientlib/apitls$
             - github.com/corvane-pay/cairn/internal/node/budget$
             - github.com/corvane-pay/cairn/internal/clientlib/apiconv$
             - github.com/corvane-pay/cairn/internal/async$
-            - github.com/corvane-pay/cairn/internal/ledger/chain$
             - github.com/corvane-pay/cairn/internal/protocol/codec$
             - github.com/corvane-pay/cairn/internal/replica/consensus$
             - github.com/corvane-pay/cairn/internal/storage/history$
@@ -215,9 +239,7 @@ linters:
             - github.com/corvane-pay/cairn/internal/protocol$
             - github.com/corvane-pay/cairn/internal/clientlib/receipt$
             - github.com/corvane-pay/cairn/internal/replica$
-            - github.com/corvane-pay/cairn/internal/replica/statesync$
             - github.com/corvane-pay/cairn/internal/storage$
-            - github.com/corvane-pay/cairn/internal/ledger$
             - github.com/corvane-pay/cairn/proto/cairn/v1$
           deny:
             - *other-packages
@@ -225,6 +247,8 @@ linters:
           files: ["**/internal/{node,node/host,ops/offline}/*.go", "!$test"]
           list-mode: lax
           allow:
+            - github.com/corvane-pay/cairn/internal/engine$
+            - github.com/corvane-pay/cairn/internal/engine/versions$
             - github.com/corvane-pay/cairn/internal/node/resources$
             - github.com/corvane-pay/cairn/internal/replica/timing$
             - github.com/corvane-pay/cairn/internal/node/health$
@@ -247,7 +271,6 @@ linters:
             - github.com/corvane-pay/cairn/internal/node/clock$
             - github.com/corvane-pay/cairn/internal/lab/cputime$
             - github.com/corvane-pay/cairn/internal/node/host$
-            - github.com/corvane-pay/cairn/internal/replica/delivery$
             - github.com/corvane-pay/cairn/internal/node/hugepage$
             - github.com/corvane-pay/cairn/internal/protocol/merkle$
             - github.com/corvane-pay/cairn/internal/ops/netclient$
@@ -265,7 +288,6 @@ linters:
             - github.com/corvane-pay/cairn/internal/ops/offline$
             - github.com/corvane-pay/cairn/internal/storage/history$
             - github.com/corvane-pay/cairn/internal/storage/historystore$
-            - github.com/corvane-pay/cairn/internal/ledger$
           deny:
             - *other-packages
         audit:
@@ -315,13 +337,14 @@ linters:
             - "**/internal/**/*.go"
             - "!$test"
             - "!**/internal/{async,cpucache,hostdial,lab/cputime,multihash,node/clock,node/eventloop,node/hugepage,protocol/codec,ring,version}/*.go"
-            - "!**/internal/{protocol,protocol/accumulator,protocol/merkle,protocol/protocoltest,protocol/v4,recovery,replica/timing}/*.go"
+            - "!**/internal/{engine,protocol,protocol/accumulator,protocol/merkle,protocol/protocoltest,protocol/v4,recovery,replica/timing}/*.go"
             - "!**/internal/ledger/v4/**/*.go"
             - "!**/internal/storage/savepoint/*.go"
             - "!**/internal/{ledger/chain,replica/consensus}/*.go"
             - "!**/internal/{clientlib/apitls,lab/fault,lab/loadhistory,node/access,node/admin,node/budget,node/config,node/health,node/resources,node/trace,ops/netdir,ops/table}/*.go"
             - "!**/internal/{ledger/genesis,node/peer,storage,storage/history,storage/historystore}/*.go"
-            - "!**/internal/{ledger,replica/delivery,replica/statesync}/*.go"
+            - "!**/internal/{ledger,replica/delivery,replica/sources,replica/statesync}/*.go"
+            - "!**/internal/{engine/v3,engine/versions}/*.go"
             - "!**/internal/{replica,replica/batchlog,replica/catchup,replica/mempool,replica/proposer}/*.go"
             - "!**/internal/{clientlib/apiconv,clientlib/nodepool,clientlib/receipt}/*.go"
             - "!**/internal/{ops/governance,ops/maintenance,ops/netclient,ops/netstatus,ops/web}/*.go"
@@ -337,7 +360,7 @@ linters:
     generated: strict
     rules:
       - linters: [forbidigo]
-        path-except: internal/(protocol/|replica/|ledger/v4/|ledger/(chain/)?[^/]+$)
+        path-except: internal/(engine/|protocol/|replica/|ledger/v4/|ledger/(chain/)?[^/]+$)
       # Code that writes checks Close explicitly; a deferred Close releases a reader or a lock.
       - linters: [errcheck]
         source: ^\s*defer .*Close\(\)$

@@ -136,7 +136,7 @@ type CheckpointSchedule interface {
 	ReadCheckpointHeight(id protocol.ChainID) (protocol.BatchHeight, error)
 }
 
-// Saver is the durable side of an Executor. It records a storage.Savepoint for each batch for which Parameters.IsSavepoint holds.
+// Saver is the durable side of an Executor. It stores a savepoint for each batch for which Parameters.IsSavepoint holds.
 type Saver interface {
 	// Err returns the failed write that has stopped every chain, if any.
 	Err() error

@@ -2,7 +2,6 @@ package engine
 
 import (
 	"bytes"
-	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
@@ -112,25 +111,4 @@ type CheckpointSummary struct {
 	protocol.ManifestEntry
 	// CountUnfinishedBlocks may read the whole unfinished record. Any goroutine may call it.
 	CountUnfinishedBlocks func() (int, error)
-}
-
-// ChannelView is a Chain that has a numbered channel with each peer and an outbox of its own, as in versions 1 to 3.
-type ChannelView interface {
-	Chain
-	// ReadChannel returns the channel with peer, which is zero if it was never used.
-	ReadChannel(peer protocol.ChainID) (Channel, error)
-	// CountBacklog returns the number of outbox entries for recipient, and CountSubscriberBacklog the largest among the subscribers.
-	CountBacklog(recipient protocol.ChainID) (uint64, error)
-	CountSubscriberBacklog() (uint64, error)
-	// CountRemovedSubscriberEvents returns the number of outbox entries that are events for former subscribers, as of the last second.
-	CountRemovedSubscriberEvents(now time.Time) (uint64, error)
-	// IterateOutbox calls visit, until it returns false, for each outbox entry from the given one, in order of recipient and sequence.
-	IterateOutbox(recipient protocol.ChainID, sequence protocol.Sequence, visit func(*protocol.OutboxEntry) bool) error
-}
-
-// Channel holds a chain's counters for one peer.
-type Channel struct {
-	Sent, Received protocol.Sequence
-	// RefundedAt is the timestamp of the latest refund to the peer, or 0.
-	RefundedAt protocol.Timestamp
 }

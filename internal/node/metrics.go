@@ -14,13 +14,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/corvane-pay/cairn/internal/ledger"
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
-	"github.com/corvane-pay/cairn/internal/replica/statesync"
 	"github.com/corvane-pay/cairn/internal/storage"
 	"github.com/corvane-pay/cairn/internal/version"
 )
@@ -129,7 +128,7 @@ func collectLedger(sink metricSink, status *replica.Status) {
 	sink.add("chains", "Chains in the partition.", float64(chains.ChainCount))
 	sink.add("loaded_chains", "Chains in memory.", float64(chains.LoadedChains))
 	sink.add("chain_cache_bytes", "Estimated memory of the loaded chains.", float64(chains.ResidentBytes))
-	unavailableCounts := map[ledger.ChainState]int{ledger.StateRestoring: 0, ledger.StateRefused: 0, ledger.StateStopped: 0}
+	unavailableCounts := map[engine.ChainState]int{engine.StateRestoring: 0, engine.StateRefused: 0, engine.StateStopped: 0}
 	for _, chain := range status.UnavailableChains {
 		unavailableCounts[chain.State]++
 	}
@@ -165,7 +164,7 @@ func collectConsensus(sink metricSink, status *consensus.Status) {
 	sink.add("invalid_messages_total", "Rejected consensus messages.", float64(status.Counters.InvalidMessages))
 }
 
-func collectRestore(sink metricSink, progress *statesync.Progress) {
+func collectRestore(sink metricSink, progress *engine.RestoreProgress) {
 	sink.add("restore_size_bytes", "Size of the snapshots of the latest restore.", float64(progress.TotalBytes))
 	sink.add("restore_reused_bytes", "Data of the latest restore that the store already had.", float64(progress.ReusedBytes))
 	sink.add("restore_downloaded_bytes_total", "Verified snapshot data from peers.", float64(progress.DownloadedBytes))

@@ -10,7 +10,6 @@ import (
 	"github.com/corvane-pay/cairn/internal/engine/versions"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/batchlog"
-	"github.com/corvane-pay/cairn/internal/storage"
 )
 
 // statementState is how far a replica has applied the resume statements of its verifier.
@@ -66,14 +65,14 @@ func (r *Replica) ReportDiscardedState(savedCount int, report func()) {
 // FindEarliestStateHeight returns the lowest batch after which the replica could rebuild the state without a peer.
 // It is safe for concurrent use.
 func (r *Replica) FindEarliestStateHeight() (height protocol.BatchHeight, hasState bool) {
-	savepoints := r.config.Store.ListSavepoints()
+	savepoints := versions.ListSavepoints(r.config.Store)
 	if len(savepoints) == 0 {
 		return 0, false
 	}
-	if r.config.Archive && r.ListReadableRanges().FindFirstAbsent(1) > savepoints[0].Height() {
+	if r.config.Archive && r.ListReadableRanges().FindFirstAbsent(1) > savepoints[0].Header.Height {
 		return 0, true
 	}
-	return savepoints[0].Height(), true
+	return savepoints[0].Header.Height, true
 }
 
 // ReadLockedBatch returns the batch on which the replica holds a lock, with that lock as its certificate. It returns nil if there
@@ -114,9 +113,9 @@ func RemoveDiscardedBatches(config *Config) error {
 	if len(config.Verifier.ListResumeStatements()) == 0 {
 		return nil
 	}
-	savepoints := config.Store.ListSavepoints()
-	firstDiscarded := slices.IndexFunc(savepoints, func(savepoint *storage.Savepoint) bool {
-		return config.Verifier.CheckBatchRetained(&savepoint.Certificate.Header) != nil
+	savepoints := versions.ListSavepoints(config.Store)
+	firstDiscarded := slices.IndexFunc(savepoints, func(savepoint *protocol.Certificate) bool {
+		return config.Verifier.CheckBatchRetained(&savepoint.Header) != nil
 	})
 	if height, isShortened := findRetainedHeight(config); isShortened {
 		if err := batchlog.DiscardBatchesAfter(config.Log, height); err != nil {
@@ -124,18 +123,10 @@ func RemoveDiscardedBatches(config *Config) error {
 		}
 		config.Recovered.VotingState = nil
 	}
-	return removeSavepointsFrom(config.Store, firstDiscarded)
-}
-
-// removeSavepointsFrom returns store to the savepoint before index. It does nothing if index is negative.
-func removeSavepointsFrom(store *storage.PartitionStore, index int) error {
-	switch {
-	case index < 0:
+	if firstDiscarded < 0 {
 		return nil
-	case index == 0:
-		return store.DeleteAll()
 	}
-	return store.CommitRestore(store.ListSavepoints()[index-1], nil)
+	return versions.RemoveSavepointsFrom(config.Store, savepoints[firstDiscarded].Header.Height)
 }
 
 // findRetainedHeight returns the height at which the disk of config must end, if it has passed that in a discarded history.
@@ -150,8 +141,8 @@ func findRetainedHeight(config *Config) (height protocol.BatchHeight, isShortene
 	if floor := batchlog.DecodeFloor(config.Recovered.VotingState); floor != nil {
 		known = append(known, protocol.NewKnownBatch(&floor.Header))
 	}
-	for _, savepoint := range config.Store.ListSavepoints() {
-		known = append(known, protocol.NewKnownBatch(&savepoint.Certificate.Header))
+	for _, savepoint := range versions.ListSavepoints(config.Store) {
+		known = append(known, protocol.NewKnownBatch(&savepoint.Header))
 	}
 	// The log can be empty or damaged at its end. That end is in a resumed history only if something else is.
 	end := protocol.KnownBatch{Partition: config.Partition, Height: last}

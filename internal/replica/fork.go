@@ -2,9 +2,9 @@ package replica
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
+	"github.com/corvane-pay/cairn/internal/engine/versions"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/batchlog"
 	"github.com/corvane-pay/cairn/internal/replica/catchup"
@@ -235,8 +235,7 @@ func (r *Replica) getForkHeight() *protocol.BatchHeight {
 // It must follow their removal from any history store, and precede New and any other use of the two.
 // The log changes last, so after a crash the next Replica finds the fork again.
 func RemoveForkedBatches(config *Config, forkHeight protocol.BatchHeight) error {
-	firstForked := slices.IndexFunc(config.Store.ListSavepoints(), func(savepoint *storage.Savepoint) bool { return savepoint.Height() > forkHeight })
-	if err := removeSavepointsFrom(config.Store, firstForked); err != nil {
+	if err := versions.RemoveSavepointsFrom(config.Store, forkHeight+1); err != nil {
 		return err
 	}
 	config.Recovered.VotingState = nil

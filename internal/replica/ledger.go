@@ -4,22 +4,22 @@ import (
 	"fmt"
 
 	"github.com/corvane-pay/cairn/internal/engine"
+	"github.com/corvane-pay/cairn/internal/engine/versions"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
 )
 
 // openLedger opens the store's latest savepoint, which must exist, and starts to apply the log.
 func (r *Replica) openLedger() error {
-	savepoints := r.config.Store.ListSavepoints()
-	savepoint := savepoints[len(savepoints)-1]
-	pivot := savepoint.Certificate
+	savepoints := versions.ListSavepoints(r.config.Store)
+	pivot := savepoints[len(savepoints)-1]
 	if err := r.checkProtocolVersion(pivot.Header.NextEpoch()); err != nil {
 		r.stopPartition(err) // No other savepoint can help.
 		return err
 	}
 	if !r.canLogReplay(pivot) && pivot.Header.ReplayFrom >= r.startup.restoredLogEnd {
 		return fmt.Errorf("savepoint %d needs batch %d, but the log has %d to %d",
-			savepoint.Height(), pivot.Header.ReplayFrom, r.log.FirstHeight(), r.log.NextHeight()-1)
+			pivot.Header.Height, pivot.Header.ReplayFrom, r.log.FirstHeight(), r.log.NextHeight()-1)
 	}
 	var opened engine.Executor
 	ledger, err := r.engine.Open(engine.ExecutorConfig{
@@ -41,7 +41,7 @@ func (r *Replica) openLedger() error {
 	opened, r.ledger, r.startup.pivot = ledger, ledger, pivot
 	r.log.RetainPivot(pivot)
 	status := ledger.Status()
-	r.config.Logger.Info("opened a savepoint", "height", savepoint.Height(), "replay_from", pivot.Header.ReplayFrom,
+	r.config.Logger.Info("opened a savepoint", "height", pivot.Header.Height, "replay_from", pivot.Header.ReplayFrom,
 		"chains", status.ChainCount, "rebuilt_outbox_messages", status.RebuiltOutboxMessages)
 	r.announceUnavailableChains()
 	if !ledger.IsReplaying() {

@@ -75,7 +75,7 @@ func (r *Replica) updateEvictionWait() {
 	}
 	canWait := r.ledger != nil && r.config.Store.IsLowOnSpace()
 	needsStores := canWait && max(space.releasedHeight+1, r.log.FirstHeight()) <
-		min(history.GetReleaseTarget()+1, r.findOldestRetainedSavepoint().Certificate.Header.ReplayFrom)
+		min(history.GetReleaseTarget()+1, r.findOldestRetainedSavepoint().Header.ReplayFrom)
 	space.releasedHeight = history.GetReleasedHeight()
 	if needsStores && !space.hasLoggedWait {
 		space.hasLoggedWait = true
@@ -128,5 +128,5 @@ func (r *Replica) isAwaitingPivot() bool {
 func (r *Replica) isLogRetainedForArchives() bool {
 	quorum := r.countRequiredArchives()
 	return !r.config.Archive && quorum > 0 && quorum <= r.retention.archiveCount &&
-		max(r.findArchivedHeight()+1, r.log.FirstHeight()) < r.findOldestRetainedSavepoint().Certificate.Header.ReplayFrom
+		max(r.findArchivedHeight()+1, r.log.FirstHeight()) < r.findOldestRetainedSavepoint().Header.ReplayFrom
 }

@@ -8,10 +8,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/corvane-pay/cairn/internal/engine/versions"
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
-	"github.com/corvane-pay/cairn/internal/storage"
 )
 
 const (
@@ -137,13 +137,13 @@ func (r *Replica) findArchivedHeight() protocol.BatchHeight {
 }
 
 // findOldestRetainedSavepoint returns the oldest savepoint that a restart or a joiner may need.
-func (r *Replica) findOldestRetainedSavepoint() *storage.Savepoint {
-	savepoints := r.config.Store.ListSavepoints()
+func (r *Replica) findOldestRetainedSavepoint() *protocol.Certificate {
+	savepoints := versions.ListSavepoints(r.config.Store)
 	durableHeight, leasedHeight := r.ledger.Status().SavepointHeight, r.engine.FindLeasedHeight()
 	if r.config.History != nil {
 		leasedHeight = min(leasedHeight, cmp.Or(r.config.History.GetPinnedHeight(), leasedHeight))
 	}
-	for len(savepoints) > retainedSavepoints && savepoints[retainedSavepoints].Height() <= durableHeight && savepoints[1].Height() <= leasedHeight {
+	for len(savepoints) > retainedSavepoints && savepoints[retainedSavepoints].Header.Height <= durableHeight && savepoints[1].Header.Height <= leasedHeight {
 		savepoints = savepoints[1:]
 	}
 	return savepoints[0]
@@ -155,8 +155,8 @@ func (r *Replica) pruneStorage() {
 		return
 	}
 	oldest := r.findOldestRetainedSavepoint()
-	garbageHeight := min(oldest.Height(), r.ledger.Status().SavepointHeight)
-	firstNeeded := min(oldest.Certificate.Header.ReplayFrom, r.log.DurableHeight())
+	garbageHeight := min(oldest.Header.Height, r.ledger.Status().SavepointHeight)
+	firstNeeded := min(oldest.Header.ReplayFrom, r.log.DurableHeight())
 	if r.isParticipating() {
 		firstNeeded = min(firstNeeded, r.delivery.FindRetentionFloor())
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/engine"
+	"github.com/corvane-pay/cairn/internal/engine/versions"
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/batchlog"
@@ -51,9 +52,7 @@ func (r *Replica) recoverLog() error {
 		return err
 	}
 	known := []*protocol.Certificate{config.Genesis.Certificate(config.Partition), r.log.Floor()}
-	for _, savepoint := range config.Store.ListSavepoints() {
-		known = append(known, savepoint.Certificate)
-	}
+	known = append(known, versions.ListSavepoints(config.Store)...)
 	if last >= first {
 		switch batch, err := r.readBatch(last); {
 		case errors.Is(err, storage.ErrCorrupt):
@@ -139,7 +138,7 @@ func (r *Replica) importGenesis() {
 }
 
 func (r *Replica) openLocalSavepoint() {
-	if len(r.config.Store.ListSavepoints()) == 0 {
+	if len(versions.ListSavepoints(r.config.Store)) == 0 {
 		return
 	}
 	if err := r.openLedger(); err != nil {
@@ -208,8 +207,8 @@ func (r *Replica) canContinueFrom(pivot *protocol.Certificate) bool {
 		return height >= r.log.NextHeight() && height > r.startup.pivot.Header.Height
 	case r.needsRefill(pivot):
 		// The refill may fail, so pivot must not replace a later savepoint.
-		savepoints := r.config.Store.ListSavepoints()
-		return len(savepoints) == 0 || savepoints[len(savepoints)-1].Height() <= height
+		savepoints := versions.ListSavepoints(r.config.Store)
+		return len(savepoints) == 0 || savepoints[len(savepoints)-1].Header.Height <= height
 	default:
 		return true
 	}

@@ -87,7 +87,7 @@ type backlogLimits struct {
 }
 
 func (l backlogLimits) checkOperation(sender account, operation *protocol.Operation, pendingCount uint64) error {
-	backlog, limit := sender.OutboxCount()+pendingCount, chain.ComputeOutboxLimit(l.maxChannelBacklog)
+	backlog, limit := sender.OutboxCount()+pendingCount, engine.ComputeOutboxLimit(l.maxChannelBacklog)
 	if backlog < l.maxChannelBacklog {
 		return nil
 	}

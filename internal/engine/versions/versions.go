@@ -1,10 +1,11 @@
 // Package versions selects the implementation of package engine for a protocol version. It is the
-// only package that imports the implementations, and a new one needs only a row in its table.
+// only package that imports the implementations, and a new one needs a row in its table.
 package versions
 
 import (
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/corvane-pay/cairn/internal/engine"
 	v3 "github.com/corvane-pay/cairn/internal/engine/v3"
@@ -55,11 +56,18 @@ type implementation struct {
 
 	commitAccounts func(*protocol.Genesis, genesis.Accounts) error
 	importGenesis  func(*protocol.Genesis, protocol.PartitionID, genesis.Accounts, *storage.PartitionStore) error
+
+	listSavepoints       func(*storage.PartitionStore) []*protocol.Certificate
+	removeSavepointsFrom func(*storage.PartitionStore, protocol.BatchHeight) error
 }
 
 // implementations is in ascending order. A replica stops before an epoch above protocol.Version.
 var implementations = []implementation{
-	{protocol.Version1, newVersion3Engine, v3.DecodeBatch, genesis.CommitAccounts, genesis.ImportPartition},
+	{
+		firstVersion: protocol.Version1, newEngine: newVersion3Engine, decodeBatch: v3.DecodeBatch,
+		commitAccounts: genesis.CommitAccounts, importGenesis: genesis.ImportPartition,
+		listSavepoints: v3.ListSavepoints, removeSavepointsFrom: v3.RemoveSavepointsFrom,
+	},
 }
 
 func newVersion3Engine(config *Config) engine.Engine {
@@ -80,19 +88,38 @@ func selectImplementation(version uint32) *implementation {
 
 // NewEngine returns the engine for the epoch of the store's latest savepoint or, without one, for the latest known epoch.
 func NewEngine(config Config) engine.Engine {
-	return selectImplementation(findStateVersion(config.Verifier, config.Store.ListSavepoints())).newEngine(&config)
+	return selectImplementation(findStateVersion(config.Verifier, ListSavepoints(config.Store))).newEngine(&config)
 }
 
-func findStateVersion(verifier *protocol.Verifier, savepoints []*storage.Savepoint) uint32 {
+func findStateVersion(verifier *protocol.Verifier, savepoints []*protocol.Certificate) uint32 {
 	if len(savepoints) == 0 {
 		return verifier.LatestEpoch().ProtocolVersion
 	}
 	// The header of genesis names no version, and the verifier has no record before its trust root.
-	header := &savepoints[len(savepoints)-1].Certificate.Header
+	header := &savepoints[len(savepoints)-1].Header
 	if record, isKnown := verifier.FindEpoch(header.Epoch); isKnown {
 		return record.ProtocolVersion
 	}
 	return header.GetVersion()
+}
+
+// ListSavepoints returns the certificates of the durable savepoints of all implementations, in ascending order.
+// It does not block, and is safe for concurrent use.
+func ListSavepoints(store *storage.PartitionStore) (certificates []*protocol.Certificate) {
+	for _, each := range implementations {
+		certificates = append(certificates, each.listSavepoints(store)...)
+	}
+	return certificates
+}
+
+// RemoveSavepointsFrom durably removes the savepoints at and above height. No engine may use store meanwhile.
+func RemoveSavepointsFrom(store *storage.PartitionStore, height protocol.BatchHeight) error {
+	for _, each := range slices.Backward(implementations) {
+		if err := each.removeSavepointsFrom(store, height); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // CommitAccounts sets the fields of document that follow from accounts, by the rules of its protocol version.

@@ -9,22 +9,6 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 )
 
-// ComputeOutboxLimit returns the number of messages without an ack, over all its channels, at which
-// a chain takes no more work. channelLimit is that number for one channel. Execution ignores both.
-func ComputeOutboxLimit(channelLimit uint64) uint64 {
-	const minLimit, channelCount = 1 << 16, 4
-	return max(minLimit, channelCount*channelLimit)
-}
-
-// RelayShare is the number of one payer's credits that a congested relay still forwards at a time.
-const RelayShare = 16
-
-// ComputeRelayCongestionLimit returns the size of its outbox from which a relay is congested.
-// The rest, up to ComputeOutboxLimit, is for the payers within RelayShare.
-func ComputeRelayCongestionLimit(channelLimit uint64) uint64 {
-	return ComputeOutboxLimit(channelLimit) / 4 * 3
-}
-
 // OutboxCount returns the number of sent messages that have no ack yet.
 func (c *Chain) OutboxCount() uint64 { return c.roots[MapOutbox].Count() }
 

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
@@ -78,7 +78,7 @@ func (c *recipientCache) listLookups(network *protocol.Network, entry *submissio
 	}
 	// A large transfer can congest a relay by itself, so the next one must not rely on the cache.
 	var checkedRelays map[protocol.ChainID]bool
-	if len(entry.operation.Legs) > chain.RelayShare {
+	if len(entry.operation.Legs) > engine.RelayShare {
 		checkedRelays = map[protocol.ChainID]bool{}
 	}
 	for _, leg := range entry.operation.Legs {
@@ -183,10 +183,10 @@ func findOutboxLimit(backlogLimit uint64, legCount int, mayCreatePlaceholders bo
 	switch {
 	case legCount > 1 && mayCreatePlaceholders:
 		return protocol.MaxLegs
-	case legCount > chain.RelayShare:
-		return chain.ComputeRelayCongestionLimit(backlogLimit)
+	case legCount > engine.RelayShare:
+		return engine.ComputeRelayCongestionLimit(backlogLimit)
 	}
-	return chain.ComputeOutboxLimit(backlogLimit)
+	return engine.ComputeOutboxLimit(backlogLimit)
 }
 
 func (c admissionCheck) findRefusal(backlogLimit uint64, mayCreatePlaceholders bool) *cairnv1.Error {

@@ -1,27 +1,26 @@
 package host
 
 import (
+	"github.com/corvane-pay/cairn/internal/engine/versions"
 	"github.com/corvane-pay/cairn/internal/lab/fault"
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/replica/delivery"
-	"github.com/corvane-pay/cairn/internal/replica/statesync"
 )
 
 // faultySender wraps a transport with the injected faults that depend on the content of a message.
 type faultySender struct {
 	peer.Sender
 	faults    *fault.Injector
-	snapshots *statesync.Interceptor
+	snapshots versions.SnapshotInterceptor
 }
 
 func newFaultySender(sender peer.Sender, faults *fault.Injector) *faultySender {
-	return &faultySender{sender, faults, statesync.NewInterceptor(faults.CorruptSnapshot)}
+	return &faultySender{sender, faults, versions.NewSnapshotInterceptor(faults.CorruptSnapshot)}
 }
 
 // Send implements peer.Sender.
 func (s *faultySender) Send(to protocol.PublicKey, partition protocol.PartitionID, lane peer.Lane, payload []byte) {
-	if lane == peer.LaneDelivery && s.faults.IsDeliveryHeld() && delivery.IsStreamMessage(payload) {
+	if lane == peer.LaneDelivery && s.faults.IsDeliveryHeld() && versions.IsStreamMessage(payload) {
 		return
 	}
 	if lane == peer.LaneSnapshots {

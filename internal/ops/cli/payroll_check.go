@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica"
@@ -85,9 +86,9 @@ func (c *connection) checkRelayBacklogs(ctx context.Context, rows *payroll) erro
 
 func checkRelayState(query *cairnv1.ChannelQuery, state *cairnv1.ChannelState, legCount int, limit uint64) error {
 	const format = "backpressure: relay %d has %d undelivered %s, and nodes admit no such transfer at %d"
-	outboxLimit := chain.ComputeOutboxLimit(limit)
-	if legCount > chain.RelayShare {
-		outboxLimit = chain.ComputeRelayCongestionLimit(limit)
+	outboxLimit := engine.ComputeOutboxLimit(limit)
+	if legCount > engine.RelayShare {
+		outboxLimit = engine.ComputeRelayCongestionLimit(limit)
 	}
 	switch {
 	case state.Error != nil:
@@ -119,7 +120,7 @@ func (c *connection) checkBacklogs(ctx context.Context, sender *cairnv1.Chain, r
 		if len(response.States) > 0 && response.States[0].Kind == cairnv1.ChainKind_CHAIN_KIND_RELAY {
 			outboxCount = response.States[0].CountRelayLoad()
 		}
-		if outboxLimit := chain.ComputeOutboxLimit(limit); outboxCount >= outboxLimit {
+		if outboxLimit := engine.ComputeOutboxLimit(limit); outboxCount >= outboxLimit {
 			return fmt.Errorf("backpressure: chain %d has %d undelivered messages in all, and nodes admit no more at %d", sender.Id, outboxCount, outboxLimit)
 		}
 		for index, channel := range response.States[:min(len(queries), len(response.States))] {

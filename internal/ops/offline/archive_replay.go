@@ -41,8 +41,7 @@ func (n *Node) startReplay(ctx context.Context, p *period, scratch *storage.Stor
 	if err := n.importPeriodStart(ctx, p, r.store); err != nil {
 		return nil, err
 	}
-	savepoint := r.store.ListSavepoints()[0]
-	r.parent = &savepoint.Certificate.Header
+	r.parent = &versions.ListSavepoints(r.store)[0].Header
 	r.ReplayedPartition = ReplayedPartition{Partition: partition, StartHeight: p.start, StartHash: r.parent.ComputeHash()}
 	r.BatchHeight, r.HeaderHash, r.Time = p.start, r.StartHash, r.parent.Timestamp.Time()
 	if r.verifier, err = protocol.NewVerifier(n.Genesis, n.Verifier.Scheme(), nil); err != nil {
@@ -152,7 +151,7 @@ func (r *partitionReplay) executeBatch(batch *engine.Batch) error {
 // saveState completes the ledger's saves, and deletes the versions that its latest savepoint does not need.
 func (r *partitionReplay) saveState() error {
 	r.scheduler.RunFor(saveDuration)
-	if err := r.ledger.Err(); err != nil || len(r.store.ListSavepoints()) == 1 {
+	if err := r.ledger.Err(); err != nil || len(versions.ListSavepoints(r.store)) == 1 {
 		return err
 	}
 	return r.ledger.CollectGarbage(r.ledger.Status().SavepointHeight)

@@ -121,7 +121,7 @@ type Config struct {
 	IsChainBlocked func(protocol.ChainID) bool
 	// GetBatchLimit returns the number of messages and acks that this node would allow in a batch of its own.
 	GetBatchLimit func() int
-	// MaxChannelBacklog determines when a relay is congested. See chain.ComputeRelayCongestionLimit.
+	// MaxChannelBacklog determines when a relay is congested. See engine.ComputeRelayCongestionLimit.
 	MaxChannelBacklog uint64
 	// ReadBatch reads the log. It is called outside the loop.
 	ReadBatch func(protocol.BatchHeight) (*protocol.CertifiedBatch, error)

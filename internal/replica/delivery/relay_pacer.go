@@ -1,7 +1,7 @@
 package delivery
 
 import (
-	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
@@ -24,7 +24,7 @@ type relayLoad struct{ outboxCount, stalledCount, removedCount, messagesPerCredi
 // admitMessage reports whether the selection takes message, and then counts it.
 func (p *relayPacer) admitMessage(s *Service, message *protocol.Message) bool {
 	id := channelID{message.Sender, message.Recipient}
-	if p.shareCounts[id] > chain.RelayShare {
+	if p.shareCounts[id] > engine.RelayShare {
 		return false // It follows one that was left out.
 	}
 	if !isCreditForRelay(message) {
@@ -39,12 +39,12 @@ func (p *relayPacer) admitMessage(s *Service, message *protocol.Message) bool {
 		p.relays[id.recipient] = load
 	}
 	if s.mustAwaitRefunds(message, p.creditCounts[id]) {
-		p.shareCounts[id] = chain.RelayShare + 1
+		p.shareCounts[id] = engine.RelayShare + 1
 		return false
 	}
 	if s.isRelayCongested(load.outboxCount - load.stalledCount) {
 		p.shareCounts[id]++
-		if p.shareCounts[id] > chain.RelayShare {
+		if p.shareCounts[id] > engine.RelayShare {
 			return false
 		}
 	}
@@ -55,12 +55,12 @@ func (p *relayPacer) admitMessage(s *Service, message *protocol.Message) bool {
 
 // mustAwaitRefunds reports whether credit would open another channel of a relay that has opened protocol.MaxLegs for its payer
 // without an ack. The credit then stays in the payer's outbox, where it defers that payer's next transfers as it would
-// without a relay. selectedCount credits precede it in the selection. Each partition gets chain.RelayShare such credits
+// without a relay. selectedCount credits precede it in the selection. Each partition gets engine.RelayShare such credits
 // regardless, and its acks for those show that it runs. See countCompetingCredits.
 func (s *Service) mustAwaitRefunds(credit *protocol.Message, selectedCount int) bool {
 	count := s.backlog.firstCredits.getCount(channelID{credit.Sender, credit.Recipient})
 	destination := s.network.PartitionOf(credit.FinalRecipient)
-	if count.total+selectedCount < protocol.MaxLegs || count.byPartition[destination]+selectedCount < chain.RelayShare ||
+	if count.total+selectedCount < protocol.MaxLegs || count.byPartition[destination]+selectedCount < engine.RelayShare ||
 		s.countCompetingCredits(count, destination)+selectedCount < protocol.MaxLegs {
 		return false
 	}
@@ -110,7 +110,7 @@ func (s *Service) readRelayLoad(id protocol.ChainID) relayLoad {
 }
 
 func (s *Service) isRelayCongested(outboxCount uint64) bool {
-	return outboxCount >= chain.ComputeRelayCongestionLimit(s.config.MaxChannelBacklog)
+	return outboxCount >= engine.ComputeRelayCongestionLimit(s.config.MaxChannelBacklog)
 }
 
 func isCreditForRelay(message *protocol.Message) bool {
@@ -118,7 +118,7 @@ func isCreditForRelay(message *protocol.Message) bool {
 }
 
 // markPacedMessages is the source's view of relayPacer, and must precede the removal of what ack covers. The relay is
-// taken for congested if ack covers at least chain.RelayShare messages, and ends before a credit for a relay, either
+// taken for congested if ack covers at least engine.RelayShare messages, and ends before a credit for a relay, either
 // exactly at that share or within one source batch. The rest of the channel then waits for retries, not for the partition.
 func (s *Service) markPacedMessages(ack protocol.Ack) {
 	findMessage := func(offset int) (pendingMessage, bool) {
@@ -132,8 +132,8 @@ func (s *Service) markPacedMessages(ack protocol.Ack) {
 		return
 	}
 	last, _ := findMessage(0)
-	_, coversShare := findMessage(1 - chain.RelayShare)
-	_, exceedsShare := findMessage(-chain.RelayShare)
+	_, coversShare := findMessage(1 - engine.RelayShare)
+	_, exceedsShare := findMessage(-engine.RelayShare)
 	if !coversShare || exceedsShare && last.height != next.height {
 		return
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
@@ -234,7 +235,7 @@ func TestEveryNodeExemptsTheStalledEventsThatTheLeaderLetPass(t *testing.T) {
 	relay := c.sendPayrollPastStoppedSubscribers(1200)
 	c.RunFor(withoutRetry)
 
-	outboxCount, limit := c.destination.chains[relay].OutboxCount(), chain.ComputeOutboxLimit(protocol.MaxLegs)
+	outboxCount, limit := c.destination.chains[relay].OutboxCount(), engine.ComputeOutboxLimit(protocol.MaxLegs)
 	require.Greater(t, outboxCount, limit)
 	for _, service := range c.destination.services {
 		stalledCount := service.SampleStalledEvents()[relay]
@@ -254,7 +255,7 @@ func TestStalledEventsOfASlowStreamOfPaymentsAreExempt(t *testing.T) {
 	chains := c.destination.addChains(3)
 	payer, recipient, relay := chains[0], chains[1], chains[2]
 	c.createRelayWithSubscriberCount(relay, 1)
-	congestionLimit := chain.ComputeRelayCongestionLimit(protocol.MaxLegs)
+	congestionLimit := engine.ComputeRelayCongestionLimit(protocol.MaxLegs)
 	for c.destination.chains[relay].OutboxCount() < congestionLimit+100 {
 		c.destination.submitRelayedTransfer(payer, relay, recipient, legCount)
 		c.RunFor(batchInterval)

@@ -1,0 +1,25 @@
+package versions
+
+import (
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica/delivery"
+	"github.com/corvane-pay/cairn/internal/replica/statesync"
+)
+
+// Injected faults depend on the wire format of each implementation.
+
+// IsStreamMessage reports whether a payload of the delivery lane carries, requests or reports messages between chains.
+func IsStreamMessage(payload []byte) bool { return delivery.IsStreamMessage(payload) }
+
+// SnapshotInterceptor alters the snapshot data that a node serves. It is safe for concurrent use.
+type SnapshotInterceptor interface {
+	// RecordRequest must see each received payload of the snapshot lane whose response is to be altered.
+	RecordRequest(from protocol.PublicKey, partition protocol.PartitionID, payload []byte)
+	// AlterResponse returns an altered copy of payload if it answers a recorded request, and otherwise payload.
+	AlterResponse(to protocol.PublicKey, partition protocol.PartitionID, payload []byte) []byte
+}
+
+// NewSnapshotInterceptor passes each served item to alterItem, which may modify it. chain is nil for an item of no single chain.
+func NewSnapshotInterceptor(alterItem func(chain *protocol.ChainID, item []byte)) SnapshotInterceptor {
+	return statesync.NewInterceptor(alterItem)
+}
