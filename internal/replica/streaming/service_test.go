@@ -199,6 +199,16 @@ func TestVotersDoNotSuspectACorrectLeader(t *testing.T) {
 		"slow relay": func(_, destination *partition) {
 			destination.shouldPark, destination.chooseTakes = func(*v4.Message) bool { return true }, takeInRotation(t, destination.chains[0], 1)
 		},
+		"no member has a message": func(source, destination *partition) {
+			destination.isHalted = true
+			source.scheduler.Schedule(time.Second, func() {
+				for _, n := range source.nodes {
+					n.rejoin(func(message v4.Message) bool { return message.Sequence != 500 || message.Recipient != destination.chains[0] })
+				}
+				destination.nodes[destination.leader].start()
+				destination.isHalted = false
+			})
+		},
 		"delivery is held": func(source, destination *partition) {
 			destination.isHalted = true
 			source.scheduler.Schedule(2*time.Second, func() {

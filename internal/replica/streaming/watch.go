@@ -16,6 +16,8 @@ const (
 	complaintIntervals, suspicionIntervals = 2, 5
 	// minServedMessages is what a batch of a correct leader takes from all backlogs together, whatever its size limit.
 	minServedMessages = 128
+	// A batch with fullBatchMessages messages may have no room for parked ones, whatever this node's own limit.
+	fullBatchMessages = 1024
 )
 
 // watch finds a leader that leaves a range, an ack or a running chain's oldest parked message waiting although its
@@ -137,7 +139,7 @@ func (w *watch) checkParked(body engine.Body, batchLimit int, elapsed time.Durat
 		}
 	}
 	isRotating := watched.turnCount < previousTurnCount && watched.turnCount >= 0
-	if hasRoom := body.CountItems().Messages < batchLimit/2; hasRoom && !isRotating {
+	if hasRoom := body.CountItems().Messages < min(batchLimit/2, fullBatchMessages); hasRoom && !isRotating {
 		watched.waited += elapsed
 	}
 	return watched.waited

@@ -343,3 +343,9 @@ func TestRotationReachesEverySenderWithOneMessagePerBlock(t *testing.T) {
 	}
 	require.Equal(t, []protocol.ChainID{1, 2, 3, 1, 2, 3}, senders)
 }
+
+func TestRootMatchesItsTestVector(t *testing.T) {
+	f := newFixture(t)
+	f.commit(nil, slices.Concat(f.makeCredits(1, 7, 200), f.makeCredits(300, 1<<40, 3)))
+	require.Equal(t, "2f9309fc891d236d451c7742338877b662ac33f2e1657bd2f173078ddc128c31", f.inbox.Map().Root().Hash.String())
+}

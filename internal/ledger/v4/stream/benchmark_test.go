@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 )
 
@@ -78,11 +79,56 @@ func BenchmarkPayment(b *testing.B) {
 	for _, size := range [][2]int{{60, 0}, {300, 0}, {3000, 0}, {300, 2_000_000}} {
 		b.Run(fmt.Sprintf("batch=%d/halted=%d", size[0], size[1]), func(b *testing.B) {
 			load := newPaymentLoad(b, size[0], size[1])
+			for range 200 {
+				load.runBatch(b)
+			}
 			b.ReportAllocs()
 			for b.Loop() {
 				load.runBatch(b)
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*size[0]), "ns/payment")
+		})
+	}
+}
+
+// One source's part of a batch, without the votes: what its provider, the leader and each voter do beside the execution.
+func BenchmarkDelivery(b *testing.B) {
+	for _, messageCount := range []int{50, 5000} {
+		first, second := newExchange(b)
+		first.pay(second, messageCount)
+		request := Request{Start: 3, MaxBytes: MaxRangeBytes}
+		payload := codec.Encode(first.provide(second, request))
+		require.NoError(b, second.receive(first))
+		selection, position := second.selectInputs(2*messageCount), second.getPosition()
+		evidence := selection.EncodeEvidence(0)
+		second.execute(selection)
+		run := func(role string, sentBytes int, work func() error) {
+			b.Run(fmt.Sprintf("%s/messages=%d", role, messageCount), func(b *testing.B) {
+				b.ReportAllocs()
+				for b.Loop() {
+					if err := work(); err != nil {
+						b.Fatal(err)
+					}
+				}
+				b.ReportMetric(float64(sentBytes), "sent-B")
+			})
+		}
+		run("provider", len(payload), func() error {
+			payload = first.set.BuildDelivery(first.tip, &first.congestion, 1, &request).AppendTo(payload[:0])
+			return nil
+		})
+		run("leader", len(evidence), func() error {
+			second.receiver.discardBuffer(0)
+			delivery, err := codec.Decode[Delivery](payload)
+			if err == nil {
+				_, err = second.receiver.AddDelivery(delivery, position)
+				second.receiver.Select(2*messageCount, position).EncodeEvidence(0)
+			}
+			return err
+		})
+		run("voter", 0, func() error {
+			_, err := second.update.VerifyEvidence(second.verifier, position.Tip, position.Next, evidence)
+			return err
 		})
 	}
 }

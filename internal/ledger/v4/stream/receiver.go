@@ -32,8 +32,8 @@ type buffer struct {
 	// messages and tree start at the consumed length.
 	messages queue
 	tree     accumulator.Tree
-	// latest is nil, or the delivery whose Range.Cover extends tree to its State.Sent. If a batch has consumed more than
-	// tree had, it only proves an ack. It has no Range.Contents, and is never modified.
+	// latest is nil or a delivery without its Range.Contents, and is never modified. While there
+	// is a message, its Range.Cover extends tree to its State.Sent.
 	latest *Delivery
 }
 
@@ -92,7 +92,7 @@ func (r *Receiver) BuildRequest(source protocol.PartitionID) Request {
 
 // AddDelivery verifies delivery and keeps a copy of what is new. It reports whether that is a message or a later header.
 // The error is a *MismatchError, or wraps ErrInvalidProof. A delivery that does not reach the end of the received
-// messages, or starts beyond it, is valid and has no effect.
+// messages, or starts beyond it, is valid. It gives only its ack, and only while no message waits.
 func (r *Receiver) AddDelivery(delivery *Delivery, position Position) (isNew bool, err error) {
 	if err := r.verifyDelivery(delivery, position); err != nil {
 		return false, err
@@ -109,21 +109,23 @@ func (r *Receiver) AddDelivery(delivery *Delivery, position Position) (isNew boo
 		r.discardBuffer(header.Partition)
 	}
 	receivedLength := target.tree.Length()
-	if !opened.tree.Contains(receivedLength) {
-		return false, nil
-	}
-	if opened.tree.GetFrontier(receivedLength) != target.tree.GetFrontier(receivedLength) {
+	isContiguous := opened.tree.Contains(receivedLength)
+	isLater := target.latest == nil || header.Height > target.latest.Certificate.Header.Height
+	switch {
+	case isContiguous && opened.tree.GetFrontier(receivedLength) != target.tree.GetFrontier(receivedLength):
 		// The source has certified two streams. The next request, from the consumed length, shows whether that matters.
 		r.discardBuffer(header.Partition)
 		return false, nil
-	}
-	if opened.tree.Length() > receivedLength && target.countFreeBytes() == 0 ||
-		opened.tree.Length() == receivedLength && target.latest != nil && header.Height <= target.latest.Certificate.Header.Height {
+	case isContiguous && opened.tree.Length() > receivedLength:
+		if target.countFreeBytes() == 0 {
+			return false, nil
+		}
+		target.tree.AppendTree(&opened.tree)
+		for index := receivedLength; index < opened.messages.end(); index++ {
+			target.messages.appendContent(opened.messages.getContents(index, index+1), entry{})
+		}
+	case !isLater || !isContiguous && target.countMessages() > 0:
 		return false, nil
-	}
-	target.tree.AppendTree(&opened.tree)
-	for index := receivedLength; index < opened.messages.end(); index++ {
-		target.messages.appendContent(opened.messages.getContents(index, index+1), entry{})
 	}
 	target.latest = new(*delivery)
 	target.latest.Range.Contents = nil

@@ -85,6 +85,18 @@ func TestTheConsumedFrontierBridgesAGapThatEveryMemberHas(t *testing.T) {
 	require.Equal(t, source.sent[1], destination.consumed[0])
 }
 
+func TestAGapThatEveryMemberHasDoesNotHoldBackTheOppositeStream(t *testing.T) {
+	n := newNetwork(t, 2)
+	first, second := n.nodes[0], n.nodes[1]
+	first.pay(second, 20)
+	first = first.restore(func(message *v4.Message) bool { return message.Sequence != 5 })
+	second.pay(first, 7)
+	first.consume(second, 7)
+	second.consume(first, 20)
+	require.Empty(t, second.consumed[0])
+	require.EqualValues(t, 7, second.set.States()[0].Acked.Length)
+}
+
 func TestEveryByteOfARepairIsVerified(t *testing.T) {
 	n := newNetwork(t, 2)
 	source := n.nodes[0]

@@ -130,3 +130,16 @@ func makeAck(set *Set, destination protocol.PartitionID, length uint64) *v4.Ack 
 		Bytes: acked.Bytes + uint64(len(set.unacked.queues[destination].getContents(acked.Length, length))),
 	}
 }
+
+func TestRootsMatchTheirTestVectors(t *testing.T) {
+	set := NewSet(&protocol.Parameters{PartitionCount: 2}, 0)
+	refunds := makeCredits([]protocol.ChainID{0}, 0, 400)
+	for index := range refunds {
+		refunds[index].Kind, refunds[index].BlockHeight = protocol.MessageRefund, 0
+		refunds[index].Recipient = protocol.ChainID(index)
+	}
+	commitBatch(t, set, nil, refunds)
+	commitBatch(t, set, []*v4.Ack{makeAck(set, 1, 11)}, nil)
+	require.Equal(t, "b189125c78138e72f8b440fa78cb9b8992c213814d3f7be1e127fd7486df57e0", v4.ComputeStreamsRoot(set.States()).String())
+	require.Equal(t, "9bfa420ae584832777cc2a1176301b5d849e4e8c3e83a87803b75099f76e08f2", set.Refunds().Root().Hash.String())
+}
