@@ -219,17 +219,17 @@ func TestSecondStatementKeepsTheLockedBatchThatTheFirstNames(t *testing.T) {
 	require.EqualValues(t, 100, getCutSourceHeight(t, survey), "a later statement has discarded it")
 }
 
-// This test passes while its bug shows. See journal/bug-resume-discards-lock-of-waiting-partition.md.
-func TestKnownBugStatementDiscardsTheLockedBatchOfAWaitingPartition(t *testing.T) {
+// No rule can prevent this. See journal/recovery-limits.md.
+func TestLimitStatementDiscardsTheLockedBatchOfAWaitingPartition(t *testing.T) {
 	survey := newWaitingSurvey()
 	survey.logs[0][0].locked = newLockedBatch(0, 2)
-	require.EqualValues(t, 100, getCutSourceHeight(t, survey), "the bug is fixed: require 101")
+	require.EqualValues(t, 100, getCutSourceHeight(t, survey))
 
 	survey = newWipedSurvey(3)
 	addLostDisks(survey, 3)
 	batches, err := survey.addSuspendedBatches(nil, 3)
 	require.NoError(t, err)
-	require.EqualValues(t, 100, batches[0].Height, "the bug is fixed for a suspended partition with a wiped quorum: require 101")
+	require.EqualValues(t, 100, batches[0].Height)
 }
 
 func TestStatementIsRefusedWhileAQuorumMayHaveLostItsDisksAgain(t *testing.T) {

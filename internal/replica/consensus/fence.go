@@ -55,7 +55,8 @@ type fence struct {
 	err   error
 	cause recovery.Cause
 	// isHeld is the argument of HoldFence.
-	isHeld bool
+	isHeld    bool
+	startTime time.Time
 	// awaitedHeight is the highest height that a peer needs certified to pass its fence.
 	awaitedHeight protocol.BatchHeight
 }
@@ -106,6 +107,7 @@ func newFence(shared *view, locks *lockSet, timeouts *timeoutSet) fence {
 	return fence{
 		view: shared, locks: locks, timeouts: timeouts,
 		state:      FenceQuerying,
+		startTime:  shared.now,
 		answers:    map[protocol.PublicKey]peerAnswer{},
 		statements: map[protocol.PublicKey]*protocol.LostDiskStatement{},
 	}
@@ -242,7 +244,10 @@ func (f *fence) mayHaveUnknownSuccessors() bool {
 // passIfCleared passes the fence at a height where no earlier incarnation can have signed.
 func (f *fence) passIfCleared() {
 	if f.state == FenceWaiting && f.position.Height >= f.proven.Height+2 {
-		f.passFence()
+		// A batch from before the start, as on a disk that returns late, does not show that a quorum has stopped waiting.
+		if !f.isHeld || !f.tip.Header.Timestamp.Time().Before(f.startTime) {
+			f.passFence()
+		}
 	}
 }
 

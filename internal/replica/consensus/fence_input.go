@@ -22,7 +22,7 @@ func (m *Machine) IsBatchAwaited() bool {
 	return m.position.Height <= m.fence.awaitedHeight || m.fence.awaitsBatch() || m.leadership.isHandoverDue()
 }
 
-// HoldFence keeps the node from passing its fence until the partition has certified a batch beyond it, or until a call with
+// HoldFence keeps the node from passing its fence until the partition has certified a new batch beyond it, or until a call with
 // false. A member that waits for other partitions needs that, because those that start later take a passed fence for permission.
 func (m *Machine) HoldFence(now time.Time, isHeld bool) {
 	if isHeld != m.fence.isHeld {

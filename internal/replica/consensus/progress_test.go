@@ -357,12 +357,12 @@ func TestSoleFounderCannotDetectAMachineImageWhileIsolated(t *testing.T) {
 	c.requireSecondHistory(t, func() { founder.restartWithDisk(backup) })
 }
 
-// These tests pass while their bug shows. See journal/bug-machine-images-continue-silently.md.
-func TestKnownBugImagesOfEveryMachineContinueSilently(t *testing.T) {
+// No rule can prevent this. See journal/recovery-limits.md.
+func TestLimitImagesOfEveryMachineContinueSilently(t *testing.T) {
 	requireSecondHistoryFromImages(t, 4)
 }
 
-func TestKnownBugImagesOfAQuorumContinueWhileTheLastMemberIsDown(t *testing.T) {
+func TestLimitImagesOfAQuorumContinueWhileTheLastMemberIsDown(t *testing.T) {
 	requireSecondHistoryFromImages(t, 3)
 }
 

@@ -151,3 +151,35 @@ func TestNewMemberContinuesAfterAnEpochEndWithoutItsRecordOrTheOldMember(t *test
 
 	require.True(t, c.runBatches(3, 2*c.timing.LongFenceGrace))
 }
+
+func TestHeldFenceIsPassedNeitherByAdoptionNorByOldBatches(t *testing.T) {
+	t.Parallel()
+	for name, hasLaterDisk := range map[string]bool{"adoption": false, "old batches": true} {
+		c := launchCluster(t, 1, 4, 0)
+		held, backups := c.nodes[:3], c.createBackups()
+		require.True(t, c.runBatches(20, 5*time.Second))
+		c.killAllNodes()
+		c.runFor(time.Second)
+		c.filter = func(_, _ *node, sent message) bool { return !hasLaterDisk || sent.getKind() != kindProposal }
+		for index, n := range held {
+			if hasLaterDisk {
+				n.disk, n.progress = backups[index], Progress{}
+			}
+			n.startProcess()
+			n.machine.HoldFence(c.now, true)
+		}
+		c.runFor(2 * c.timing.LongFenceGrace)
+		if hasLaterDisk {
+			c.nodes[3].startProcess()
+			c.runFor(5 * time.Second)
+		}
+
+		for _, n := range held {
+			require.Greater(t, n.machine.position.Height, n.machine.fence.proven.Height, name)
+			require.Equal(t, recovery.StateSettled, n.machine.GetRecoveryState(), name)
+			n.machine.HoldFence(c.now, false)
+		}
+
+		require.True(t, c.runUntil(time.Minute, func() bool { return held[0].machine.Fence() == FencePassed }), name)
+	}
+}
