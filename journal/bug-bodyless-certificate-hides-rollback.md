@@ -15,3 +15,5 @@
 - **Tests.** `TestCertificateWithoutABodyDoesNotHideARollback`, `TestDisconnectedSurvivorDoesNotVouchForACertificateWithoutABody`, `TestRollbackSuspendsOtherPartitionsAlthoughAnArchiveHasTheLastCertificate`.
 - **Cost.** While restored members fetch an archive's batches, they show that message and the other partitions pause. Both end without an operator.
   The fix also made a restored quorum [wait for its slowest member](bug-restored-quorum-waits-for-slowest-member.md), which is repaired.
+
+**Later.** Closed by [the recovery rule](recovery-rule.md). The expected-failure tests named above now require the refusal, under other names.

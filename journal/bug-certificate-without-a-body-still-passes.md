@@ -7,3 +7,5 @@
   2. The wiped members have lost `launched/` too. While a member has stayed up, the answers need to reach only a node's own record, which is then 0.
 - **Not fixed; nothing was built.** To try for the first: the rule for an old tip in every state. Members of f5c4ce1 reject a marked answer, so that needs tests of restores during an upgrade.
 - **Tests.** `TestKnownBugRestartedSurvivorVouchesForACertificateWithoutABody`, `TestKnownBugMembersWithoutRecordsAcceptACertificateWithoutABody`.
+
+**Later.** Closed by [the recovery rule](recovery-rule.md). The expected-failure tests named above now require the refusal, under other names.

@@ -24,3 +24,5 @@ missing, it confirmed payments until governance had signed a lost-disk statement
 3. Stopping on silence would make every outage of one partition stop all. It would still confirm payments until the silence is noticed, and those from before the loss are discarded as well.
 
 Only consuming no message before an archive or a store has its batch would prevent it, which makes those a condition of every payment.
+
+**Later.** The open part is [a limit](recovery-limits.md), and its tests are now named `TestLimit...`.

@@ -17,3 +17,5 @@ loss and f dead members are within the promises. So it continues in the second.
 Demanding a statement after a long downtime also stops the first run. The evidence has to be outside the images: an archive, which every such restart waits for.
 
 **Tests.** `TestKnownBugImagesOfEveryMachineContinueSilently`, `TestKnownBugImagesOfAQuorumContinueWhileTheLastMemberIsDown`.
+
+**Later.** The open part is [a limit](recovery-limits.md), and its tests are now named `TestLimit...`.

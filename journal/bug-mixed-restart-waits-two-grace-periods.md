@@ -7,3 +7,5 @@
   - Dropping the mark once the node's own answers are sufficient and show a witness. The node would then vouch on another member's word, and the claim would outlast that member's next answer or restart.
   - Sending earlier releases an unmarked answer. A query does not show its sender's release, and the answer would let those members continue from an archive's uneven ends.
 - **Test.** `TestKnownBugMembersOfAnEarlierReleaseWaitTwoGracePeriodsForALaggingMember`. It emulates the earlier release by dropping marked answers, and includes the control.
+
+**Later.** Obsolete: nodes of that release no longer run beside this one, and the test is deleted.

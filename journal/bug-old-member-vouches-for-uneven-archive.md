@@ -11,3 +11,5 @@
     the only witnesses can be members of the earlier release, and the restart would need the governance keys. It does nothing against a faulty member.
 - **Avoidance.** Upgrade every validator before starting the restored network, or keep `launched/`. Run `cairn audit` before payments resume.
 - **Test.** `TestKnownBugMemberOfAnEarlierReleaseVouchesForAnArchivesEnd`. It emulates the earlier release by removing the mark, and shows the continuation without a statement.
+
+**Later.** Nodes of that release no longer run beside this one. A faulty member can still do this before protocol version 4: `TestKnownBugFaultyMemberVouchesForAnArchivesEnd`.

@@ -6,3 +6,5 @@
 - **Cause.** The archive keeps the store's last certificates only in memory, but saves the committee change. Before that fix and the wait that it shortens, the payments were lost at the first start, and later changes worked.
 - **Not fixed; nothing was built.** To try: save those certificates beside the tip markers.
 - **Test.** `TestKnownBugRestartDuringAnOutageForgetsAStoredEnd`.
+
+**Later.** Closed by [the recovery rule](recovery-rule.md). The expected-failure tests named above now require the refusal, under other names.

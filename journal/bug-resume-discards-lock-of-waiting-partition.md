@@ -14,3 +14,5 @@
   Naming the lock then executes the first payment too. Giving it up loses only what the statement says it gives up. A fix needs the batch's commit
   certificate, or a record of its child, and in this bug both are lost.
 - **Test.** `TestKnownBugStatementDiscardsTheLockedBatchOfAWaitingPartition`.
+
+**Later.** The open part is [a limit](recovery-limits.md), and its tests are now named `TestLimit...`.

@@ -10,3 +10,5 @@
   - Using the voting state in `isHighestOnlyStored`. A joining member has not voted, so it could refuse after an ordinary restart.
 - **Avoidance.** Once the nodes demand a statement, submit it before restarting a validator.
 - **Tests.** `TestKnownBugSecondRestartWithoutRecordsAcceptsAStoreThatEndsAnEpoch`, and its control `TestSecondRestartWithRecordsRefusesAStoreThatEndsAnEpoch`.
+
+**Later.** Closed by [the recovery rule](recovery-rule.md). The expected-failure tests named above now require the refusal, under other names.

@@ -18,3 +18,5 @@
 A partition whose store is not ahead of its images waits 30 s for its validators' other nodes, and then [continues silently](bug-machine-images-continue-silently.md). If the partition that refuses
 starts later than that, the resume keeps its credits: the first partition then has later timestamps, so nothing shows that it has lost their debits. The same holds if the store fails for only one node of an archive with several.
 A longer wait would let one dead partition block the restart of all others. `TestKnownBugPartitionThatRunsFromItsImagesBeforeAnotherRefusesChangesTheSupply` shows it.
+
+**Later.** Closed by [the recovery rule](recovery-rule.md). The expected-failure tests named above now require the refusal, under other names.

@@ -163,7 +163,7 @@ func TestHeldFenceIsPassedNeitherByAdoptionNorByOldBatches(t *testing.T) {
 		c.filter = func(_, _ *node, sent message) bool { return !hasLaterDisk || sent.getKind() != kindProposal }
 		for index, n := range held {
 			if hasLaterDisk {
-				n.disk, n.progress = backups[index], Progress{}
+				n.disk, n.progress, n.readHeight = backups[index], Progress{}, 0
 			}
 			n.startProcess()
 			n.machine.HoldFence(c.now, true)

@@ -1,0 +1,24 @@
+# Losses that no recovery rule can prevent
+
+Each row gives two executions that the remaining nodes cannot tell apart. In one, continuing is required. So any rule either loses data in the other, or breaks that requirement.
+The guarantees state these as limits, and tests named `TestLimit...` show them. All of this is reasoned.
+
+| Loss | The execution that looks the same | What a rule would have to give up |
+|---|---|---|
+| All voters of a batch without the durability margin are wiped. | None is needed: no copy exists. | Confirming with a bare quorum, and so tolerating f crashes |
+| Every machine returns to an image, and no archive or store has a later batch. | A power loss at the instant of the images. Every byte that a node can read is equal. | Resuming unattended after a power loss |
+| More than f machines return to images, and the others stay down. | A power loss at that instant, after which those machines are dead | Resuming with one dead machine |
+| The images' later batches are only in an unreadable store. | A power loss with the store down | Resuming during an outage of the store |
+| They are in readable segments whose committee change is unreadable. | A power loss, and objects that anybody with write access to the store has made up. No known committee verifies them. | Letting only verified evidence demand governance |
+| Running partitions confirm payments while one that has lost batches is down. | An outage of that partition with its disks intact | That one partition's outage stops no other. Payments until the silence is noticed would still be lost. |
+| A statement gives up a batch that survives only as a lock, after a quorum has lost its logs. | The quorum certified another batch at that height, and reported a payment of the locked one as expired, which is final. | That an expired payment never executes |
+
+Two of these could be narrowed, at a price that users would notice more:
+
+- A counter outside every machine, which each batch advances, would expose any rollback. It would be a single point of failure on the path of every payment.
+- Consuming no message before an archive has its batch would keep a resume from discarding other partitions' payments. Every payment would then depend on an archive.
+
+The cut check of version 4 prevents none of these losses. It keeps them from changing the supply.
+
+Earlier entries have the details: [machine images](bug-machine-images-continue-silently.md), [a partition that stays up](bug-intact-partition-spends-a-lost-credit.md),
+[the locked batch](bug-resume-discards-lock-of-waiting-partition.md), [the unreadable committee change](bug-unreadable-committee-change-hides-rollback.md).
