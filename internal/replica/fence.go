@@ -73,7 +73,11 @@ func (r *Replica) reportFence() {
 		reporter.nextLogTime = now.Add(fenceLogInterval)
 	case !now.Before(reporter.nextLogTime):
 		reporter.nextLogTime = now.Add(fenceLogInterval)
-		if reason := DescribeFenceWait(new(r.machine.Status()), config.Sender); reason != "" && reason != reporter.loggedReason {
+		reason := DescribeFenceWait(new(r.machine.Status()), config.Sender)
+		if suspension := r.status.Load().Suspension; suspension != nil {
+			reason = suspension.Error()
+		}
+		if reason != "" && reason != reporter.loggedReason {
 			reporter.loggedReason = reason
 			config.Logger.Warn("waiting at the signing fence", "reason", reason)
 		}

@@ -46,7 +46,7 @@ func (r *Replica) newPolicy() *proposer.Policy {
 func (r *Replica) proposeIfDue() {
 	r.proposal.deadline = time.Time{}
 	round, canPropose := r.machine.CanPropose()
-	if !canPropose || !r.isParticipating() || r.proposal.isBuilding || r.checkSiblings() != nil {
+	if !canPropose || !r.isParticipating() || r.proposal.isBuilding || r.recovery.checkVoting() != nil {
 		return
 	}
 	now := r.config.Loop.Now()

@@ -110,6 +110,7 @@ func TestSiblingsDelayOnlyARestartOfEveryMember(t *testing.T) {
 	}
 	require.False(t, isAdvancing(), "no timeout replaces the other partition's report")
 	require.Equal(t, recovery.CausePartitionUnknown, n.Status().RecoveryCause)
+	require.ErrorContains(t, n.Status().Suspension, "the nodes of partition 1 have not reported")
 	siblings[c.nodes[2].self].isDown = false
 	require.False(t, isAdvancing(), "one member may be faulty")
 	siblings[c.nodes[3].self].isDown = false

@@ -207,24 +207,22 @@ func (m *recoveryMonitor) checkVoting() error {
 	return m.siblings.checkStatementsApplied()
 }
 
-// describeSuspension sets status.RecoveryCause, and adds the result of checkVoting for a member that could otherwise vote.
+// describeSuspension sets status.RecoveryCause, and status.Suspension for a member that could otherwise vote.
 func (m *recoveryMonitor) describeSuspension(status *Status) {
 	status.RecoveryCause = m.machine.GetRecoveryCause()
 	if !status.Consensus.Member || status.Consensus.Fence == consensus.FenceQuerying || status.Err != nil {
 		return
 	}
-	switch err := m.checkVoting(); {
-	case err == nil:
+	switch status.Suspension = m.checkVoting(); {
+	case status.Suspension == nil:
 		return
-	case errors.Is(err, ErrPartitionSuspended):
-		status.Err = err
+	case errors.Is(status.Suspension, ErrPartitionSuspended):
+		status.Err = status.Suspension
 	case len(status.Consensus.WaitingFor) == 0:
-		status.Consensus.WaitingFor, status.Consensus.WaitCause = []protocol.PublicKey{m.config.Signer.PublicKey()}, err.Error()
+		status.Consensus.WaitingFor = []protocol.PublicKey{m.config.Signer.PublicKey()}
 	}
 	status.RecoveryCause, status.Consensus.Voting = m.decision.Cause, false
 	if status.Phase == PhaseReady {
 		status.Phase = PhaseFenced
 	}
 }
-
-func (r *Replica) checkSiblings() error { return r.recovery.checkVoting() }

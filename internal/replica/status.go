@@ -60,6 +60,8 @@ type Status struct {
 
 	// RecoveryCause is the result of the recovery rule: for this partition in consensus.FenceQuerying, and then for all.
 	RecoveryCause recovery.Cause
+	// Suspension, if not nil, says why a member casts no vote although its own signing fence has a result.
+	Suspension error
 	// Err says why the partition is stopped, or cannot proceed without an operator.
 	Err error
 }

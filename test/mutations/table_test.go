@@ -74,6 +74,16 @@ var mutations = []mutation{
 		Substitution{replicaDirectory, `record != nil && record\.Timestamp > `, `false && ${0}`},
 		replicaDirectory, "TestOldNodesRefuseIfTheirSiblingsHaveHostedThePartitionLater", `a node serves the old state|expected: "no member's log is intact"`,
 	},
+	{
+		"a cold member does not wait for a silent partition",
+		Substitution{"internal/recovery", `if isCold \{`, `if false && isCold {`},
+		replicaDirectory, "TestSiblingsDelayOnlyARestartOfEveryMember", `no timeout replaces`,
+	},
+	{
+		"the cut check ignores accumulators",
+		Substitution{"internal/recovery", `case expected != consumed:`, `case expected.Length != consumed.Length:`},
+		"internal/recovery", "TestNoMixOfRollbacksAndLateStartsChangesTheSupply", `changes the supply|cold partition \d votes`,
+	},
 
 	// Stored data and answers.
 	{

@@ -90,6 +90,8 @@ func explainPhase(status *replica.Status) string {
 		return fmt.Sprintf("replaying batch %d of %d", status.AppliedHeight, voting.CertifiedHeight)
 	case voting.Fence == consensus.FenceQuerying:
 		return fmt.Sprintf("querying the signing fence: %d peers have not answered: %s", len(voting.WaitingFor), voting.WaitCause)
+	case status.Suspension != nil:
+		return status.Suspension.Error()
 	case status.Phase == replica.PhaseFenced:
 		return fmt.Sprintf("waiting to pass the signing fence at batch %d", voting.FencePosition.Height)
 	default:
