@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/node/hugepage"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 )
@@ -20,6 +21,7 @@ func sortLeaves(leaves []Leaf) []Leaf {
 
 // runAtBothScales runs benchmark with one of six partitions of 250,000 consecutive IDs, and with uniform 64-bit IDs.
 func runAtBothScales(b *testing.B, benchmark func(b *testing.B, leaves []Leaf)) {
+	require.NoError(b, hugepage.AdviseHeap(4<<30))
 	b.Run("chains=42k", func(b *testing.B) {
 		leaves := []Leaf{{Chain: AllChains.Last}}
 		for _, chain := range rand.New(rand.NewPCG(1, 0)).Perm(250_000)[:42_000] {

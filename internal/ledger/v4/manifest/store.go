@@ -8,11 +8,12 @@ const (
 )
 
 // nodeStore holds nodes in pages that have no pointers and never move, so it grows without a pause.
+// A page is a slice, because the nil check of an array pointer reads the array's first line, which misses the cache.
 type nodeStore struct {
-	branchPages []*[branchesPerPage]branch
+	branchPages [][]branch
 	branchCount uint32
 	// leafPages holds each bucket as consecutive encoded leaves of one page.
-	leafPages []*[leavesPerPage * LeafBytes]byte
+	leafPages [][]byte
 	leafCount uint32
 	// freeBuckets lists, by leaf count, the indexes of the buckets that larger ones have replaced.
 	freeBuckets [maxBucketLeaves + 1][]uint32
@@ -40,7 +41,7 @@ func (s *nodeStore) prefetchNode(node subtree) {
 
 func (s *nodeStore) allocateBranch() uint32 {
 	if s.branchCount%branchesPerPage == 0 {
-		s.branchPages = append(s.branchPages, new([branchesPerPage]branch))
+		s.branchPages = append(s.branchPages, make([]branch, branchesPerPage))
 	}
 	s.branchCount++
 	return s.branchCount - 1
@@ -52,7 +53,7 @@ func (s *nodeStore) allocateBucket(count uint32) uint32 {
 		return free[len(free)-1]
 	}
 	if capacity := uint32(len(s.leafPages)) * leavesPerPage; s.leafCount+count > capacity {
-		s.leafPages = append(s.leafPages, new([leavesPerPage * LeafBytes]byte))
+		s.leafPages = append(s.leafPages, make([]byte, leavesPerPage*LeafBytes))
 		s.leafCount = capacity
 	}
 	s.leafCount += count

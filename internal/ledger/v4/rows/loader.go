@@ -2,6 +2,7 @@ package rows
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
@@ -19,10 +20,8 @@ type Loader struct {
 func NewLoader(rowCount int) *Loader {
 	table := &Table{index: newSlotIndex(rowCount), rowCount: rowCount, sortedCount: rowCount}
 	// One allocation comes from the operating system untouched, so AddRows takes its page faults in parallel.
-	pages := make([][rowsPerPage]v4.Row, (rowCount+rowsPerPage-1)/rowsPerPage)
-	for index := range pages {
-		table.pages = append(table.pages, &pages[index])
-	}
+	pageCount := (rowCount + rowsPerPage - 1) / rowsPerPage
+	table.pages = slices.Collect(slices.Chunk(make([]v4.Row, pageCount*rowsPerPage), rowsPerPage))
 	return &Loader{table: table}
 }
 

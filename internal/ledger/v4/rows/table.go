@@ -30,7 +30,8 @@ const (
 
 // Table is the rows of one partition. Insert must not run concurrently with another method.
 type Table struct {
-	pages    []*[rowsPerPage]v4.Row
+	// A page is a slice, because the nil check of an array pointer reads the array's first line, which misses the cache.
+	pages    [][]v4.Row
 	rowCount int
 	index    slotIndex
 	// The first sortedCount slots are in ascending order of chain. laterRows orders the others.
@@ -85,7 +86,7 @@ func (t *Table) Insert(chain protocol.ChainID) Slot {
 		panic(fmt.Sprintf("rows: chain %d already has a row", chain))
 	}
 	if slot%rowsPerPage == 0 {
-		t.pages = append(t.pages, new([rowsPerPage]v4.Row))
+		t.pages = append(t.pages, make([]v4.Row, rowsPerPage))
 	}
 	t.GetRow(slot).Chain = chain
 	if t.sortedCount == t.rowCount && (slot == 0 || t.GetRow(slot-1).Chain < chain) {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/node/hugepage"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 )
@@ -114,6 +115,7 @@ func TestLoaderRefusesToFinishWithoutEveryRow(t *testing.T) {
 }
 
 func runAtBothScales(b *testing.B, benchmark func(b *testing.B, chains []protocol.ChainID)) {
+	require.NoError(b, hugepage.AdviseHeap(4<<30))
 	random := rand.New(rand.NewPCG(1, 0))
 	b.Run("chains=42k", func(b *testing.B) {
 		benchmark(b, drawSortedChains(random, 46_000, func(r *rand.Rand) protocol.ChainID { return protocol.ChainID(r.IntN(250_000)) }))
