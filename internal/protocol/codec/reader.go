@@ -1,7 +1,6 @@
 package codec
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 )
@@ -85,7 +84,7 @@ func (r *Reader) ReadUvarint() uint64 {
 			return first&0x7f | second&0x7f<<7 | third<<14
 		}
 	}
-	value, size := binary.Uvarint(r.data[r.offset:])
+	value, size := DecodeUvarint(r.data[r.offset:])
 	if size <= 0 || (size > 1 && r.data[r.offset+size-1] == 0) {
 		r.Failf("uvarint is truncated, too large or not minimal")
 		return 0
