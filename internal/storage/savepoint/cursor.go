@@ -1,6 +1,7 @@
 package savepoint
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -160,23 +161,32 @@ func (c *cursor) loadEntry() (entry pieces.Entry, err error) {
 	return entry, nil
 }
 
+// scanReport tells how a scan has met damage.
+type scanReport struct {
+	// lostRanges is where its result may be wrong.
+	lostRanges []chainRange
+	// damage is the first read that failed.
+	damage error
+}
+
 // scanTables calls visit for each chain in chains, in ascending order, with the cursor of its newest entry. tables
-// is oldest first, and unsaved is newer than all. It returns the ranges in which the result may be wrong.
+// is oldest first, and unsaved is newer than all.
 func scanTables(
 	files storage.Files, tables []*table, unsaved []Unsaved, chains manifest.Range, visit func(*cursor) error,
-) (lostRanges []chainRange, err error) {
+) (report scanReport, err error) {
 	cursors := []*cursor{newUnsavedCursor(unsaved, chains)}
 	for _, t := range slices.Backward(tables) {
 		cursors = append(cursors, newTableCursor(files, t, chains))
 	}
 	err = mergeCursors(slices.Clone(cursors), visit)
 	for _, c := range cursors {
-		lostRanges = append(lostRanges, c.lostRanges...)
+		report.lostRanges = append(report.lostRanges, c.lostRanges...)
+		report.damage = cmp.Or(report.damage, c.reader.damage)
 		c.reader.closeFile()
 		c.entryWindow.releaseMemory()
 		c.leafWindow.releaseMemory()
 	}
-	return lostRanges, err
+	return report, err
 }
 
 // mergeCursors takes new cursors, newest first.

@@ -175,7 +175,11 @@ func newLayeredStore(t *testing.T) (*partition, *Store) {
 }
 
 func mergeAndReopen(t *testing.T, p *partition, store *Store) *Store {
-	require.NoError(t, store.Merge(nil))
+	if err := store.Merge(nil); err != nil {
+		require.ErrorIs(t, err, storage.ErrCorrupt)
+		require.NoError(t, store.Save(p.finishVersion()))
+		require.NoError(t, store.Merge(nil))
+	}
 	require.NoError(t, store.Save(p.finishVersion()))
 	require.Len(t, store.FindLatest().chainTables, 1)
 	require.NoError(t, store.Prune(p.latest.Height))
@@ -335,6 +339,24 @@ func TestDamagedSavepointFileIsSkippedAndAnUnknownFormatIsRefused(t *testing.T) 
 	})
 	_, err := Open(store.files)
 	require.ErrorIs(t, err, storage.ErrIncompatible)
+}
+
+func TestMergeDuringAnOutageOfReadsLosesNothing(t *testing.T) {
+	p, store := newLayeredStore(t)
+	isFailing := false
+	store = openStore(t, errorfs.Wrap(store.files.FS, errorfs.InjectorFunc(func(call errorfs.Op) error {
+		if isFailing && call.Kind == errorfs.OpFileReadAt {
+			return syscall.EIO
+		}
+		return nil
+	})))
+	isFailing = true
+	require.ErrorIs(t, store.Merge(nil), storage.ErrCorrupt)
+	require.False(t, store.IsMergeDue())
+	require.NoError(t, store.Merge(nil))
+	isFailing = false
+	require.NoError(t, store.Save(p.finishVersion()))
+	p.requireVersion(t, leaseLatest(mergeAndReopen(t, p, store)))
 }
 
 func TestReadErrorThatDoesNotRepeatIsNotDamage(t *testing.T) {

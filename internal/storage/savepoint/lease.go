@@ -66,7 +66,7 @@ func readPiece(
 	piece *manifest.Piece, isWithheld func(protocol.ChainID) bool,
 ) ([]byte, error) {
 	start, chainCount := len(buffer), uint64(0)
-	lostRanges, err := scanTables(files, tables, unsaved, piece.Chains, func(c *cursor) error {
+	report, err := scanTables(files, tables, unsaved, piece.Chains, func(c *cursor) error {
 		chainCount++
 		if len(buffer)-start < pieces.FullBytes && (isWithheld == nil || !isWithheld(c.chain)) {
 			buffer = append(buffer, c.encoded...)
@@ -80,7 +80,7 @@ func readPiece(
 	case err != nil:
 	case chainCount != piece.Root.Count:
 		err = fmt.Errorf("%w: %d chains are stored, expected %d", storage.ErrCorrupt, chainCount, piece.Root.Count)
-	case len(lostRanges) > 0:
+	case len(report.lostRanges) > 0:
 		err = verifyPiece(piece, buffer[start:])
 	}
 	if err != nil {
@@ -120,7 +120,7 @@ func (l *Lease) ReadChains(buffer []byte, chains []protocol.ChainID) (extended [
 	start := len(buffer)
 	errFull := errors.New("the response is full")
 	scanned := manifest.Range{First: chains[0], Last: chains[coveredCount-1]}
-	lostRanges, err := scanTables(l.files, l.chainTables, l.Unsaved, scanned, func(c *cursor) error {
+	report, err := scanTables(l.files, l.chainTables, l.Unsaved, scanned, func(c *cursor) error {
 		index, isRequested := slices.BinarySearch(chains, c.chain)
 		switch {
 		case !isRequested || pieces.GetKind(c.encoded) == pieces.KindLeaf:
@@ -135,7 +135,7 @@ func (l *Lease) ReadChains(buffer []byte, chains []protocol.ChainID) (extended [
 	if errors.Is(err, errFull) {
 		err = nil
 	}
-	if err == nil && len(lostRanges) > 0 {
+	if err == nil && len(report.lostRanges) > 0 {
 		_, err = l.ReadLeaves(nil, pieceIndex)
 	}
 	if err != nil {
@@ -160,7 +160,7 @@ func (l *Lease) ReadPart(leaf manifest.Leaf, index int) ([]byte, error) {
 // leaf. Only checksums have verified it, so the caller must compare it, or its replay, with a certified leaf.
 func (l *Lease) ReadStoredSnapshot(chain protocol.ChainID) (*v4.Snapshot, error) {
 	var snapshot *v4.Snapshot
-	lostRanges, err := scanTables(l.files, l.chainTables, nil, manifest.Range{First: chain, Last: chain}, func(c *cursor) error {
+	report, err := scanTables(l.files, l.chainTables, nil, manifest.Range{First: chain, Last: chain}, func(c *cursor) error {
 		entry, err := c.loadEntry()
 		if err == nil {
 			snapshot, err = pieces.DecodeEntry(&entry)
@@ -172,7 +172,7 @@ func (l *Lease) ReadStoredSnapshot(chain protocol.ChainID) (*v4.Snapshot, error)
 	})
 	switch {
 	case err != nil || snapshot != nil:
-	case len(lostRanges) > 0:
+	case len(report.lostRanges) > 0:
 		err = storage.ErrCorrupt
 	default:
 		err = storage.ErrNotFound

@@ -2,10 +2,12 @@ package savepoint
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/corvane-pay/cairn/internal/ledger/v4/manifest"
+	"github.com/corvane-pay/cairn/internal/storage"
 )
 
 const (
@@ -44,23 +46,38 @@ func selectMerge(tables []*table) []*table {
 func (s *Store) IsMergeDue() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return !s.isMerging && selectMerge(s.chainTables) != nil
+	return s.findDueInputs() != nil
+}
+
+// findDueInputs needs s.mutex.
+func (s *Store) findDueInputs() []*table {
+	if s.isMerging || len(s.savepoints) == 0 || s.damagedAt == s.savepoints[len(s.savepoints)-1] {
+		return nil
+	}
+	return selectMerge(s.chainTables)
 }
 
 // Merge combines tables if that is due, while saves and reads continue. Later savepoints use the result. It calls
 // pace, which may be nil or block, after about each MiB that it writes, and stops if that returns an error.
 // A failed merge changes nothing.
+//
+// A merge makes damage permanent, and read errors can pass. So the first merge that meets damage fails with
+// storage.ErrCorrupt. The next one, which is not due before another save, keeps what is readable.
 func (s *Store) Merge(pace func(writtenBytes int) error) error {
 	pins := pinSet{store: s}
 	defer pins.releaseAll()
-	inputs := s.startMerge(&pins)
+	inputs, acceptsDamage := s.startMerge(&pins)
 	if inputs == nil {
 		return nil
 	}
-	merged, err := s.mergeTables(inputs, pins.createTable(), pace)
+	merged, err := s.mergeTables(inputs, pins.createTable(), acceptsDamage, pace)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isMerging = false
+	s.damagedAt = nil
+	if errors.Is(err, storage.ErrCorrupt) {
+		s.damagedAt = s.savepoints[len(s.savepoints)-1]
+	}
 	if err != nil {
 		return fmt.Errorf("merge %d savepoint tables: %w", len(inputs), err)
 	}
@@ -70,20 +87,19 @@ func (s *Store) Merge(pace func(writtenBytes int) error) error {
 	return nil
 }
 
-func (s *Store) startMerge(pins *pinSet) (inputs []*table) {
+func (s *Store) startMerge(pins *pinSet) (inputs []*table, acceptsDamage bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if !s.isMerging {
-		inputs = selectMerge(s.chainTables)
+	if inputs = s.findDueInputs(); inputs != nil {
 		pins.pinTables(inputs)
-		s.isMerging = inputs != nil
+		s.isMerging = true
 	}
-	return inputs
+	return inputs, s.damagedAt != nil
 }
 
-func (s *Store) mergeTables(inputs []*table, writer *tableWriter, pace func(int) error) (*table, error) {
+func (s *Store) mergeTables(inputs []*table, writer *tableWriter, acceptsDamage bool, pace func(int) error) (*table, error) {
 	var pacedBytes uint64
-	lostRanges, err := scanTables(s.files, inputs, nil, manifest.AllChains, func(c *cursor) error {
+	report, err := scanTables(s.files, inputs, nil, manifest.AllChains, func(c *cursor) error {
 		entry, err := c.loadEntry()
 		if err != nil {
 			return err
@@ -96,6 +112,9 @@ func (s *Store) mergeTables(inputs []*table, writer *tableWriter, pace func(int)
 		return writer.err
 	})
 	writer.err = cmp.Or(writer.err, err)
-	writer.table.lostRanges = lostRanges
+	if !acceptsDamage {
+		writer.err = cmp.Or(writer.err, report.damage)
+	}
+	writer.table.lostRanges = report.lostRanges
 	return writer.finishTable()
 }

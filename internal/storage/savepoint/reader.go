@@ -1,6 +1,7 @@
 package savepoint
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -48,6 +49,8 @@ type tableReader struct {
 	files  storage.Files
 	number fileNumber
 	file   vfs.File
+	// damage is the first error that wraps storage.ErrCorrupt.
+	damage error
 }
 
 // readExtent returns the verified bytes of target, which are valid until the next use of w. If it must read, it
@@ -74,8 +77,11 @@ func (r *tableReader) readExtent(w *window, target extent, count int, following 
 			return data, nil
 		}
 	}
-	return nil, errors.Join(fmt.Errorf("%w: %d bytes at offset %d of %s",
-		storage.ErrCorrupt, target.length, target.offset, r.files.GetPath(r.number.formatName(tableSuffix))), cause)
+	path := r.files.GetPath(r.number.formatName(tableSuffix))
+	cause = cmp.Or(cause, errors.New("wrong checksum or size"))
+	err := fmt.Errorf("%w: %d bytes at offset %d of %s: %w", storage.ErrCorrupt, target.length, target.offset, path, cause)
+	r.damage = cmp.Or(r.damage, err)
+	return nil, err
 }
 
 // isDamage tells the errors of stored data from those of the process, such as a lack of file descriptors.

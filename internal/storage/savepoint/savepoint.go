@@ -2,7 +2,7 @@
 // immutable base and sorted deltas, and the segments of its outcome log. docs/internals/rows.md gives the formats.
 //
 // Methods block unless they say otherwise, and are safe for concurrent use. The package starts no goroutine and
-// reads no clock. It may import manifest, pieces, storage and the protocol packages.
+// reads no clock. It may import cpucache, manifest, pieces, storage and the protocol packages.
 package savepoint
 
 import (

@@ -26,6 +26,8 @@ type Store struct {
 	// pinCounts has the files that a lease, a merge or a write uses.
 	pinCounts map[fileNumber]int
 	isMerging bool
+	// damagedAt is the savepoint that was the latest when the last merge failed at damage, or nil.
+	damagedAt *Savepoint
 }
 
 // ListDamage returns what Open has found damaged. It does not block.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/corvane-pay/cairn/internal/cpucache"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/manifest"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/pieces"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
@@ -84,7 +85,12 @@ func (w *tableWriter) addEntry(entry *pieces.Entry) {
 }
 
 func (w *tableWriter) addEntries(entries []*pieces.Entry) {
-	for _, entry := range entries {
+	const prefetchDistance = 8
+	for index, entry := range entries {
+		if index+2*prefetchDistance < len(entries) {
+			cpucache.PrefetchValue(entries[index+2*prefetchDistance])
+			cpucache.PrefetchBytes(entries[index+prefetchDistance].Encoded)
+		}
 		w.addEntry(entry)
 	}
 }

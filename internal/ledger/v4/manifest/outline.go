@@ -51,7 +51,7 @@ func (p Proof) VerifyOutline(root merkle.Ref) (*Outline, error) {
 	return outline, nil
 }
 
-// FindPiece returns the index of the piece whose range contains chain.
+// FindPiece returns the index of the piece whose range contains chain, or else that of the next piece.
 func (o *Outline) FindPiece(chain protocol.ChainID) (index int, found bool) {
 	index = sort.Search(len(o.Pieces), func(index int) bool { return o.Pieces[index].Chains.Last >= chain })
 	return index, index < len(o.Pieces) && o.Pieces[index].Chains.Contains(chain)

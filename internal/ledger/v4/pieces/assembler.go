@@ -3,6 +3,7 @@ package pieces
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -65,15 +66,20 @@ func (a *Assembler) ExpectChain(leaf manifest.Leaf) {
 }
 
 // ListMissing returns the missing chains in a range, in ascending order.
-func (a *Assembler) ListMissing(chains manifest.Range) (missing []MissingChain) {
+func (a *Assembler) ListMissing(chains manifest.Range) []MissingChain {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	for chain, expected := range a.missing {
-		if chains.Contains(chain) {
-			missing = append(missing, MissingChain{manifest.Leaf{Chain: chain, Hash: expected.leaf}, expected.parted.listMissingParts()})
+	return a.appendMissing(nil, slices.Sorted(maps.Keys(a.missing)), chains)
+}
+
+// appendMissing appends those of candidates that are missing and in chains. It needs a.mutex.
+func (a *Assembler) appendMissing(missing []MissingChain, candidates []protocol.ChainID, chains manifest.Range) []MissingChain {
+	for _, chain := range candidates {
+		if expected, isMissing := a.missing[chain]; isMissing && chains.Contains(chain) {
+			leaf := manifest.Leaf{Chain: chain, Hash: expected.leaf}
+			missing = append(missing, MissingChain{leaf, expected.parted.listMissingParts()})
 		}
 	}
-	slices.SortFunc(missing, func(a, b MissingChain) int { return cmp.Compare(a.Chain, b.Chain) })
 	return missing
 }
 

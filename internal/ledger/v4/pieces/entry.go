@@ -91,8 +91,8 @@ func MeasureEntry(data []byte) (chain protocol.ChainID, size int) {
 		return 0, 0
 	}
 	size = headerBytes + int(header>>kindBits)
-	id, idBytes := binary.Uvarint(data[headerBytes:size])
-	if idBytes <= 0 {
+	id, idBytes := codec.DecodeUvarint(data[headerBytes:])
+	if idBytes <= 0 || headerBytes+idBytes > size {
 		return 0, 0
 	}
 	return protocol.ChainID(id), size

@@ -9,6 +9,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/ledger/v4/manifest"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/rows"
+	"github.com/corvane-pay/cairn/internal/protocol"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 )
 
@@ -17,13 +18,14 @@ import (
 type Visitor func(slot rows.Slot, snapshot *v4.Snapshot)
 
 // Loader builds the rows and the manifest of a partition from pieces, which may come from any source and in any
-// order. It is safe for concurrent use. Its Assembler has the chains that the added pieces did not include whole.
+// order. It is safe for concurrent use. A chain that its piece did not include whole is missing until
+// AddChains and AddPart have supplied it.
 type Loader struct {
-	*Assembler
-	outline *manifest.Outline
-	tree    *manifest.Loader
-	table   *rows.Loader
-	pieces  []pieceState
+	assembler *Assembler
+	outline   *manifest.Outline
+	tree      *manifest.Loader
+	table     *rows.Loader
+	pieces    []pieceState
 	// addedCount is the number of pieces for which AddPiece has done all of its work.
 	addedCount atomic.Int64
 
@@ -34,6 +36,8 @@ type Loader struct {
 type pieceState struct {
 	mutex   sync.Mutex
 	isAdded bool
+	// incompleteChains, which assembler.mutex guards, has the chains that the piece did not include whole.
+	incompleteChains []protocol.ChainID
 }
 
 // Result is the state that a Loader has built.
@@ -53,7 +57,7 @@ func NewLoader(outline *manifest.Outline, visit Visitor) *Loader {
 		pieces:  make([]pieceState, len(outline.Pieces)),
 		visit:   visit,
 	}
-	l.Assembler = NewAssembler(func(snapshot *v4.Snapshot) {
+	l.assembler = NewAssembler(func(snapshot *v4.Snapshot) {
 		slot := l.table.ReplaceRow(&snapshot.Row)
 		if snapshot.Extension != nil || len(snapshot.Unfinished) > 0 {
 			l.visitMutex.Lock()
@@ -96,12 +100,7 @@ func (l *Loader) AddPiece(index int, data []byte, sink Sink) error {
 	firstSlot := rows.Slot(l.outline.Pieces[index].FirstRank)
 	l.table.AddRows(firstSlot, wholeRows)
 	l.visitWholeChains(d, firstSlot)
-	for entryIndex := range d.details {
-		if d.details[entryIndex].kind != KindWhole {
-			l.ExpectChain(d.leaves[entryIndex])
-			_ = l.addEntry(d, entryIndex, sink) // The entry matches its own leaf.
-		}
-	}
+	l.expectIncompleteChains(d, state)
 	state.isAdded = true
 	l.addedCount.Add(1)
 	return nil
@@ -135,6 +134,39 @@ func (l *Loader) visitWholeChains(d *decoder, firstSlot rows.Slot) {
 			l.visit(firstSlot+rows.Slot(index), snapshot)
 		}
 	}
+}
+
+func (l *Loader) expectIncompleteChains(d *decoder, state *pieceState) {
+	var chains []protocol.ChainID
+	for index, leaf := range d.leaves {
+		if d.details[index].kind != KindWhole {
+			l.assembler.ExpectChain(leaf)
+			_ = l.assembler.addEntry(d, index, nil) // The entry matches its own leaf, and cannot complete its chain.
+			chains = append(chains, leaf.Chain)
+		}
+	}
+	l.assembler.mutex.Lock()
+	defer l.assembler.mutex.Unlock()
+	state.incompleteChains = chains
+}
+
+// ListMissing returns the missing chains in a range, in ascending order. It omits the pieces that are not added.
+func (l *Loader) ListMissing(chains manifest.Range) (missing []MissingChain) {
+	l.assembler.mutex.Lock()
+	defer l.assembler.mutex.Unlock()
+	index, _ := l.outline.FindPiece(chains.First)
+	for ; index < len(l.pieces) && l.outline.Pieces[index].Chains.First <= chains.Last; index++ {
+		missing = l.assembler.appendMissing(missing, l.pieces[index].incompleteChains, chains)
+	}
+	return missing
+}
+
+// AddChains is Assembler.AddChains for the missing chains.
+func (l *Loader) AddChains(data []byte, sink Sink) error { return l.assembler.AddChains(data, sink) }
+
+// AddPart is Assembler.AddPart for the missing chains.
+func (l *Loader) AddPart(chain protocol.ChainID, index int, data []byte, sink Sink) error {
+	return l.assembler.AddPart(chain, index, data, sink)
 }
 
 // Finish returns the loaded state, or an error if a piece is missing. It must not run concurrently with another
