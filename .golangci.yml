@@ -90,6 +90,7 @@ linters:
           files: ["**/internal/storage/savepoint/*.go", "!$test"]
           list-mode: lax
           allow:
+            - github.com/corvane-pay/cairn/internal/cpucache$
             - github.com/corvane-pay/cairn/internal/protocol
             - github.com/corvane-pay/cairn/internal/ledger/v4/manifest$
             - github.com/corvane-pay/cairn/internal/ledger/v4/pieces$
