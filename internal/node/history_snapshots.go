@@ -27,6 +27,8 @@ type snapshotState struct {
 	scrubErr        error
 	// invalid holds the snapshots that failed in the last scrub.
 	invalid []historystore.Snapshot
+	// isScrubbed is set after the first scrub. Only the scrubs use it.
+	isScrubbed bool
 }
 
 func (s *snapshotState) getSnapshotError() error {
@@ -103,6 +105,7 @@ func (n *node) scrubSnapshots() {
 		p.invalid, p.scrubErr = invalid, failures
 		clear(p.nextUploadTimes) // The latest snapshot may have disappeared.
 		p.mutex.Unlock()
+		p.isScrubbed = true
 	}
 }
 
@@ -127,7 +130,11 @@ func (n *node) scrubSnapshotCopies(pivot protocol.KnownBatch, listed []historyst
 				n.logger.Error("the history store has an unreadable snapshot", "error", err)
 			}
 		}
-		async.Sleep(h.ctx, time.Duration(float64(byteCount)/float64(n.tuning.Replica.LogScrubBytesPerSecond)*float64(time.Second)))
+		bytesPerSecond := n.tuning.Replica.LogScrubBytesPerSecond
+		if h.partitions[pivot.Partition].isScrubbed {
+			bytesPerSecond = store.GetRescrubRate(bytesPerSecond)
+		}
+		async.Sleep(h.ctx, time.Duration(float64(byteCount)/float64(bytesPerSecond)*float64(time.Second)))
 	}
 	if valid == nil {
 		return failed, failures

@@ -102,7 +102,7 @@ func (x *Index) discardStoredPart(store PartStore, file *indexFile, cause error)
 }
 
 // isPartUnreadable follows a read of file that has failed with cause. A store with its own checksums reports bit rot
-// so. It reports whether repeatRead keeps failing although store lists its parts and answers a read of another.
+// so. It reports whether repeatRead keeps failing although store answers a read of another part.
 func (x *Index) isPartUnreadable(ctx context.Context, store PartStore, file *indexFile, cause error, repeatRead func() error) bool {
 	isConclusive := func(err error) bool {
 		return err != nil && ctx.Err() == nil && !errors.Is(err, context.DeadlineExceeded)
@@ -110,11 +110,12 @@ func (x *Index) isPartUnreadable(ctx context.Context, store PartStore, file *ind
 	if !isConclusive(cause) {
 		return false
 	}
-	names, err := store.ListIndexParts(ctx, x.config.Partition)
-	if err != nil {
-		return false
+	var others []string
+	for _, other := range x.listFiles() {
+		if other.formatName() != file.formatName() && slices.Contains(other.stores, store) {
+			others = append(others, other.formatName())
+		}
 	}
-	others := slices.DeleteFunc(names, func(name string) bool { return name == file.formatName() || parseFileName(name) == nil })
 	isAnswered := func(name string) bool {
 		_, err := store.ReadIndexPart(ctx, x.config.Partition, name, -1, 1)
 		return err == nil || errors.Is(err, fs.ErrNotExist)

@@ -121,7 +121,6 @@ func (r *partReader) Read(buffer []byte) (int, error) {
 	content, err := r.read(r.offset, int64(min(len(buffer), copyBufferBytes)))
 	if err != nil {
 		r.err = err
-		// The wrapped error never equals io.ErrUnexpectedEOF, which an S3 client takes for the end of the content.
 		return 0, fmt.Errorf("offset %d: %w", r.offset, err)
 	}
 	if len(content) == 0 {

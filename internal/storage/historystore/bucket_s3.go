@@ -21,8 +21,8 @@ import (
 
 const (
 	defaultS3Endpoint = "https://s3.amazonaws.com"
-	// uploadPartBytes is the memory of an upload of unknown size, which can have 10,000 parts.
-	uploadPartBytes = 32 << 20
+	// maxListedNames bounds the memory of a listing. A partition adds at most about 50,000 index parts a year.
+	maxListedNames = 5_000_000
 	// maxS3Attempts is low because every caller retries or has another store.
 	maxS3Attempts = 2
 )
@@ -70,15 +70,6 @@ func openS3Bucket(address *url.URL) (*s3Bucket, error) {
 	return &s3Bucket{client, address.Host, strings.Trim(address.Path, "/")}, err
 }
 
-func (b *s3Bucket) putObject(ctx context.Context, name string, content io.Reader, size int64) error {
-	options := minio.PutObjectOptions{PartSize: uploadPartBytes, SendContentMd5: true}
-	if source, isTimed := content.(uploadSource); isTimed {
-		options.Progress = progressHook{source.timer} // The client reads a whole part before it sends any of it.
-	}
-	_, err := b.client.PutObject(ctx, b.name, path.Join(b.prefix, name), content, size, options)
-	return err
-}
-
 func (b *s3Bucket) openObject(ctx context.Context, name string) (io.ReadCloser, error) {
 	return b.getObject(ctx, name, minio.GetObjectOptions{})
 }
@@ -121,7 +112,11 @@ func (b *s3Bucket) listNames(ctx context.Context, directory string) (names []str
 		if object.Err != nil {
 			return nil, object.Err
 		}
+		if len(names) == maxListedNames {
+			return nil, fmt.Errorf("the directory has more than the limit of %d objects", maxListedNames)
+		}
 		names = append(names, path.Base(object.Key))
+		reportProgress(ctx)
 	}
 	slices.Sort(names)
 	return names, ctx.Err() // The iterator can end early without an error.

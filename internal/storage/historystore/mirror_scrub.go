@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/async"
@@ -15,6 +16,11 @@ import (
 const (
 	// firstPassRateFactor multiplies the rate of the first pass, until which old objects count as no copy.
 	firstPassRateFactor = 16
+	// bucketRateDivisor divides the rate of the later passes over an S3 bucket, whose service charges
+	// for each byte and verifies its own checksums. runListings finds its lost objects sooner.
+	bucketRateDivisor = 16
+	// listingScrubBytes is what the listing of one group counts towards that rate.
+	listingScrubBytes = 8 * minScrubBytes
 	// minScrubBytes is the least that an object counts towards the rate, which so bounds requests too.
 	minScrubBytes = 64 << 10
 	// maxReadAttempts is the number of failed reads after which an object of a reachable store counts as damaged.
@@ -24,9 +30,41 @@ const (
 // errUnreadable accompanies ErrDamaged. A store with its own checksums reports bit rot as a failed read.
 var errUnreadable = errors.New("the store lists it but cannot read it")
 
+func (s *Store) isBucket() bool { return strings.HasPrefix(s.location, "s3://") }
+
+// GetRescrubRate returns the rate of each scrub of s after the first, given the configured bytesPerSecond.
+func (s *Store) GetRescrubRate(bytesPerSecond int) int {
+	if s.isBucket() {
+		return (bytesPerSecond + bucketRateDivisor - 1) / bucketRateDivisor
+	}
+	return bytesPerSecond
+}
+
+// waitForRate waits for the time that byteCount takes. A bytesPerSecond of 0 sets no limit.
+func (m *mirror) waitForRate(byteCount, bytesPerSecond int) {
+	if bytesPerSecond > 0 {
+		async.Sleep(m.ctx, time.Duration(byteCount)*time.Second/time.Duration(bytesPerSecond))
+	}
+}
+
+// runListings leaves to the repairs the confirmed batches that a bucket no longer lists. It reads no object.
+func (m *mirror) runListings() {
+	for m.store.isBucket() && async.Sleep(m.ctx, m.config.ScrubInterval) == nil {
+		for height := m.getUploadedHeight(); height > 0 && m.ctx.Err() == nil; height = findGroup(height).First - 1 {
+			if batches := m.listConfirmedRanges().Intersect(protocol.BatchRanges{findGroup(height)}); len(batches) > 0 {
+				if m.relistGroup(batches) != nil {
+					m.markUnlisted(findGroup(height))
+					_ = m.checkAccess(outageProbeTimeout)
+				}
+				m.waitForRate(listingScrubBytes, m.store.GetRescrubRate(m.config.ScrubBytesPerSecond))
+			}
+		}
+	}
+}
+
 // runScrubs verifies the whole store again and again, from the latest batch to the first.
 func (m *mirror) runScrubs() {
-	for rate := firstPassRateFactor * m.config.ScrubBytesPerSecond; m.ctx.Err() == nil; rate = m.config.ScrubBytesPerSecond {
+	for rate := firstPassRateFactor * m.config.ScrubBytesPerSecond; m.ctx.Err() == nil; rate = m.store.GetRescrubRate(m.config.ScrubBytesPerSecond) {
 		remaining := protocol.BatchRange{First: 1, Last: m.getUploadedHeight()}
 		for m.ctx.Err() == nil {
 			_, err := m.store.saveResumeStatements(m.ctx, 0)
@@ -109,9 +147,7 @@ func (m *mirror) scrubRange(heights protocol.BatchRange, bytesPerSecond int) (pr
 				continue
 			}
 			height, child = segment.Heights.First-1, new(*segment.GetHeader(segment.Heights.First))
-			if bytesPerSecond > 0 {
-				async.Sleep(m.ctx, time.Duration(max(segment.ObjectBytes, minScrubBytes))*time.Second/time.Duration(bytesPerSecond))
-			}
+			m.waitForRate(max(segment.ObjectBytes, minScrubBytes), bytesPerSecond)
 		}
 		if err := m.ctx.Err(); err != nil {
 			return height, err

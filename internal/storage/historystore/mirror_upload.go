@@ -81,6 +81,7 @@ func (m *mirror) runUploads() {
 	m.tasks.Go(m.runScrubs)
 	m.tasks.Go(m.runRepairs)
 	m.tasks.Go(m.runRelistings)
+	m.tasks.Go(m.runListings)
 	builder := &segmentBuilder{first: next}
 	var savedEpoch protocol.Epoch
 	var savedStatementCount int

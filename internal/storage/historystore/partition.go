@@ -33,7 +33,7 @@ type Config struct {
 	// MinStoreCount is the number of distinct stores without which CacheBytes has no effect. Archives can share
 	// stores, so those are all the copies of a batch that has left the logs. Above 1, it needs Store.BindIdentity.
 	MinStoreCount int
-	// ScrubInterval is the pause between two passes over a store, which read ScrubBytesPerSecond.
+	// ScrubInterval is the pause between two passes over a store, which read at the GetRescrubRate of ScrubBytesPerSecond.
 	ScrubInterval       time.Duration
 	ScrubBytesPerSecond int
 	Logger              *slog.Logger

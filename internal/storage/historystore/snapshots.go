@@ -127,7 +127,6 @@ func (s Snapshot) WriteContent(ctx context.Context, write func(io.Writer) error)
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		// The joined error never equals io.ErrUnexpectedEOF, which the S3 client takes for the end of the content.
 		writer.CloseWithError(errors.Join(write(encoder), encoder.Close()))
 	}()
 	err = s.Store.uploadObject(ctx, s.Store.getKey(s.getName()), reader, -1)

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// requestTimeout bounds a listing, and the time for which a transfer may make no progress.
+	// requestTimeout bounds the time for which a listing or a transfer may make no progress.
 	requestTimeout = 30 * time.Second
 	// groupBatchCount is the number of heights whose segments share a directory. No segment spans
 	// two groups, so one short listing finds the segment of a height.
@@ -97,10 +97,14 @@ func (s *Store) HasFailedRequest(err error) bool {
 	return errors.Is(err, requestError{address: s.address})
 }
 
+// listNames has no time limit while names arrive: a bucket returns 1,000 for each request, and index/ grows without bound.
 func (s *Store) listNames(ctx context.Context, directory string) ([]string, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
-	names, err := runLimited(ctx, s.limiter, false, func(ctx context.Context) ([]string, error) { return s.bucket.listNames(ctx, s.getKey(directory)) })
+	names, err := runLimited(ctx, s.limiter, false, func(ctx context.Context) ([]string, error) {
+		timer := startIdleTimer(ctx, requestTimeout)
+		defer timer.endTransfer()
+		names, err := s.bucket.listNames(timer.ctx, s.getKey(directory))
+		return names, timer.explainError(err)
+	})
 	return names, s.wrapError("list", directory, err)
 }
 

@@ -24,9 +24,18 @@ type idleTimer struct {
 
 func startIdleTimer(ctx context.Context, timeout time.Duration) *idleTimer {
 	t := &idleTimer{timeout: timeout}
-	t.ctx, t.cancel = context.WithCancelCause(ctx)
+	t.ctx, t.cancel = context.WithCancelCause(context.WithValue(ctx, idleTimerKey{}, t))
 	t.timer = time.AfterFunc(timeout, func() { t.cancel(fmt.Errorf("%w for %v", errStalled, timeout)) })
 	return t
+}
+
+type idleTimerKey struct{}
+
+// reportProgress restarts the idleTimer of ctx, if it has one.
+func reportProgress(ctx context.Context) {
+	if t, isTimed := ctx.Value(idleTimerKey{}).(*idleTimer); isTimed {
+		t.resetTimer()
+	}
 }
 
 func (t *idleTimer) pauseTimer() { t.timer.Stop() }
@@ -86,14 +95,6 @@ func (u uploadSource) Read(buffer []byte) (int, error) {
 	u.timer.pauseTimer()
 	defer u.timer.resetTimer()
 	return u.content.Read(buffer)
-}
-
-// progressHook is read by the S3 client for each buffer that it sends.
-type progressHook struct{ timer *idleTimer }
-
-func (h progressHook) Read(buffer []byte) (int, error) {
-	h.timer.resetTimer()
-	return len(buffer), nil
 }
 
 // uploadObject is bucket.putObject for a transfer that fails once it shows no progress. Socket buffers and proxies hide
