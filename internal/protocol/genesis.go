@@ -93,6 +93,14 @@ type Genesis struct {
 	LaunchDeadline Timestamp    `json:"launch_deadline_ms"`
 	Committee      EpochRecord  `json:"committee"`
 	ManifestRoots  []merkle.Ref `json:"manifest_roots"`
+	// StateRoots has an element for each partition from Version4 on, and is otherwise empty.
+	StateRoots []StateRoots `json:"state_roots,omitempty"`
+}
+
+// StateRoots holds Header.MessagesRoot and Header.StateHash of one partition at height 0.
+type StateRoots struct {
+	Streams Hash `json:"streams"`
+	State   Hash `json:"state"`
 }
 
 // Validate reports the fields that are out of range.
@@ -106,6 +114,13 @@ func (g *Genesis) Validate() error {
 		return fmt.Errorf("launch deadline %s is before the genesis time %s", g.LaunchDeadline.Time(), g.Timestamp.Time())
 	case len(g.ManifestRoots) != g.PartitionCount:
 		return fmt.Errorf("genesis has %d manifest roots for %d partitions", len(g.ManifestRoots), g.PartitionCount)
+	case g.Committee.HasVersion(Version4) && len(g.StateRoots) != g.PartitionCount,
+		!g.Committee.HasVersion(Version4) && len(g.StateRoots) > 0:
+		return fmt.Errorf("genesis of protocol version %d has %d state roots for %d partitions",
+			g.Committee.ProtocolVersion, len(g.StateRoots), g.PartitionCount)
+	case g.Committee.Generation != 0 || g.Committee.PartitionCount != 0 && g.Committee.PartitionCount != g.PartitionCount:
+		return fmt.Errorf("genesis committee has generation %d and partition count %d, expected 0 and %d",
+			g.Committee.Generation, g.Committee.PartitionCount, g.PartitionCount)
 	}
 	return errors.Join(g.Parameters.Validate(), g.Committee.Validate(),
 		checkLength("network name", len(g.Name), 1, MaxNameBytes), checkLength("currency", len(g.Currency), 1, MaxNameBytes))
@@ -123,13 +138,21 @@ func (g *Genesis) Network() *Network {
 	}
 	buffer = codec.AppendInt64(codec.AppendInt64(buffer, g.Timestamp), g.LaunchDeadline)
 	buffer = codec.AppendList(g.Committee.AppendTo(buffer), g.ManifestRoots)
+	for _, roots := range g.StateRoots {
+		buffer = append(append(buffer, roots.Streams[:]...), roots.State[:]...)
+	}
 	return &Network{ID: computeHash(domainGenesis, buffer), Parameters: g.Parameters}
 }
 
 // Certificate returns the certificate of batch height 0, which has no votes and no body.
 func (g *Genesis) Certificate(partition PartitionID) *Certificate {
-	return &Certificate{Phase: PhaseCommit, Header: Header{
+	header := Header{
 		Network: g.Network().ID, Partition: partition, Timestamp: g.Timestamp,
 		ManifestRoot: g.ManifestRoots[partition], ReplayFrom: 1, EpochStart: g.Timestamp,
-	}}
+	}
+	if len(g.StateRoots) > 0 {
+		header.ProtocolVersion = g.Committee.ProtocolVersion
+		header.MessagesRoot, header.StateHash = g.StateRoots[partition].Streams, g.StateRoots[partition].State
+	}
+	return &Certificate{Phase: PhaseCommit, Header: header}
 }

@@ -33,7 +33,7 @@ func (s *Spec) writeGenesis(directory string, nodes []Node) error {
 		Committee: protocol.EpochRecord{
 			GovernanceThreshold: governanceThreshold,
 			RegistrarKey:        secrets.RegistrarKey.NewSigner().PublicKey(),
-			ProtocolVersion:     protocol.Version,
+			ProtocolVersion:     s.GetProtocolVersion(),
 			LeaderTerm:          s.LeaderTerm,
 		},
 	}
@@ -65,6 +65,9 @@ func (s *Spec) writeGenesis(directory string, nodes []Node) error {
 		netdir.WriteGenesis(filepath.Join(directory, netdir.GenesisFile), document),
 	)
 }
+
+// GetProtocolVersion returns the protocol version of the network's genesis.
+func (s *Spec) GetProtocolVersion() uint32 { return cmp.Or(s.ProtocolVersion, protocol.Version) }
 
 func (s *Spec) buildPastProfile() loadgen.Profile {
 	profile := loadgen.DefaultProfile()

@@ -41,7 +41,9 @@ type Spec struct {
 	// HugeChainBytes is the size of the additional records of chain HugeChain.
 	HugeChainBytes config.ByteSize
 	HugeChain      protocol.ChainID
-	// PastLoad, if positive, adds the channels and outcomes that so much of the default
+	// ProtocolVersion is that of genesis, or 0 for protocol.Version.
+	ProtocolVersion uint32
+	// PastLoad, if positive, adds the state that so much of the default
 	// workload leaves at PastRate. That load ends PastLoadOffset after Generate is called.
 	PastLoad, PastLoadOffset time.Duration
 	PastRate                 float64
@@ -126,8 +128,10 @@ func (s *Spec) Validate() error {
 		return fmt.Errorf("chain count is %d, expected at least 1", s.Chains)
 	case uint64(s.InitialBalance) > math.MaxUint64/uint64(s.Chains):
 		return fmt.Errorf("a supply of %d chains with balance %d does not fit in 64 bits", s.Chains, s.InitialBalance)
-	case s.PastLoad != 0 && (s.PastLoad < time.Second || s.PastLoad > genesis.MaxPastDuration):
-		return fmt.Errorf("past load is %s, expected 0 or 1s to %s", s.PastLoad, genesis.MaxPastDuration)
+	case s.GetProtocolVersion() < protocol.Version3 || s.GetProtocolVersion() > protocol.Version4:
+		return fmt.Errorf("protocol version is %d, expected %d or %d", s.ProtocolVersion, protocol.Version3, protocol.Version4)
+	case s.PastLoad != 0 && (s.PastLoad < time.Second || s.PastLoad > genesis.GetMaxPastDuration(s.GetProtocolVersion())):
+		return fmt.Errorf("past load is %s, expected 0 or 1s to %s", s.PastLoad, genesis.GetMaxPastDuration(s.GetProtocolVersion()))
 	case s.LaunchWindow <= 0:
 		return errors.New("launch window must be positive")
 	}

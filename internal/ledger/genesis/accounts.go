@@ -1,6 +1,6 @@
 // Package genesis builds the state at batch height 0. It owns the accounts file,
 // derives the genesis document's supply and manifest roots from it, and imports
-// a partition into a store. It may import storage, chain and the packages below them.
+// a partition into a store. It may import storage, chain, the packages of ledger/v4 and those below them.
 package genesis
 
 import (
@@ -128,8 +128,8 @@ func EncodeAccounts(accounts []Account) []byte {
 	return encoded
 }
 
-// Validate reports why the account cannot be in a genesis.
-func (a *Account) Validate() error {
+// Validate reports why the account cannot be in a genesis of a protocol version.
+func (a *Account) Validate(version uint32) error {
 	switch {
 	case a.ID == protocol.AdminChain:
 		return fmt.Errorf("chain ID %d is reserved for the admin chain", a.ID)
@@ -140,7 +140,7 @@ func (a *Account) Validate() error {
 	case a.RecordBytes > maxRecordBytes:
 		return fmt.Errorf("chain %d has %d bytes of records, expected at most %d", a.ID, a.RecordBytes, uint64(maxRecordBytes))
 	}
-	if err := a.Past.validate(); err != nil {
+	if err := a.Past.validate(version); err != nil {
 		return fmt.Errorf("chain %d: %w", a.ID, err)
 	}
 	return nil

@@ -29,7 +29,14 @@ func (discardWriter) writeManifestPage(merkle.Page) error                       
 
 // CommitAccounts validates accounts and sets the fields of document that depend
 // on them: Supply, ChainCount and ManifestRoots. It then validates document.
-func CommitAccounts(document *protocol.Genesis, accounts Accounts) (err error) {
+func CommitAccounts(document *protocol.Genesis, accounts Accounts) error {
+	return commitPartitions(document, accounts, func(partition protocol.PartitionID) (merkle.Ref, error) {
+		return buildPartition(document, partition, accounts, discardWriter{})
+	})
+}
+
+// commitPartitions calls computeRoot for several partitions at once.
+func commitPartitions(document *protocol.Genesis, accounts Accounts, computeRoot func(protocol.PartitionID) (merkle.Ref, error)) (err error) {
 	if err := document.Parameters.Validate(); err != nil {
 		return err
 	}
@@ -41,7 +48,7 @@ func CommitAccounts(document *protocol.Genesis, accounts Accounts) (err error) {
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for index := range document.ManifestRoots {
 		group.Go(func() (err error) {
-			document.ManifestRoots[index], err = buildPartition(document, protocol.PartitionID(index), accounts, discardWriter{})
+			document.ManifestRoots[index], err = computeRoot(protocol.PartitionID(index))
 			return err
 		})
 	}
@@ -104,7 +111,7 @@ type chainBuilder struct {
 }
 
 func (b *chainBuilder) buildChain(account *Account) (protocol.ManifestEntry, error) {
-	if err := account.Validate(); err != nil {
+	if err := account.Validate(b.document.Committee.ProtocolVersion); err != nil {
 		return protocol.ManifestEntry{}, err
 	}
 	recordsRoot, err := buildRecords(account, func(page merkle.Page) error { return b.writer.writePage(account.ID, chain.MapRecords, page) })
@@ -112,8 +119,8 @@ func (b *chainBuilder) buildChain(account *Account) (protocol.ManifestEntry, err
 		return protocol.ManifestEntry{}, err
 	}
 	opened := chain.Account{ID: account.ID, Owner: account.Owner, Kind: account.Kind, Balance: account.Balance}
-	if b.document.Committee.HasVersion(protocol.Version2) && recordsRoot.Bytes > protocol.DefaultRecordBytes/2 {
-		opened.Quota.RecordBytes = recordsRoot.Bytes + protocol.DefaultRecordBytes
+	if b.document.Committee.HasVersion(protocol.Version2) {
+		opened.Quota = computeInitialQuota(recordsRoot)
 	}
 	initial, checkpoint := chain.NewGenesis(opened, recordsRoot, nil)
 	aged := initial
@@ -133,4 +140,12 @@ func (b *chainBuilder) buildChain(account *Account) (protocol.ManifestEntry, err
 		}
 	}
 	return protocol.NewManifestEntry(checkpoint, aged.BlockHash(), 0), b.writer.writeHead(account.ID, snapshot.Head)
+}
+
+// computeInitialQuota leaves a chain with many generated records room for more.
+func computeInitialQuota(records merkle.Ref) protocol.Quota {
+	if records.Bytes <= protocol.DefaultRecordBytes/2 {
+		return protocol.Quota{}
+	}
+	return protocol.Quota{RecordBytes: records.Bytes + protocol.DefaultRecordBytes}
 }

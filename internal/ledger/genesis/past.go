@@ -17,10 +17,10 @@ import (
 // architecture. It uses only correctly rounded operations, and no product that could be fused with a sum.
 
 const (
-	// MaxPastDuration bounds the length of an account's past.
-	MaxPastDuration = 24 * time.Hour
-	// maxPastSent bounds the payments that one chain has sent, and so its outcomes.
-	maxPastSent = 1 << 28
+	// maxChannelPast and maxOutcomePast bound the length of an account's past, before and from protocol version 4.
+	maxChannelPast, maxOutcomePast = 24 * time.Hour, 5 * 366 * 24 * time.Hour
+	// maxDailySent bounds the payments that one chain has sent in each day of its past, and so its outcomes.
+	maxDailySent = 1 << 28
 	// maxPastCheckpoints bounds the work for a network with a short checkpoint interval.
 	maxPastCheckpoints = 4096
 )
@@ -33,13 +33,22 @@ type Traffic struct {
 	Start, End protocol.Timestamp
 }
 
-func (t *Traffic) validate() error {
-	switch {
+// GetMaxPastDuration returns the longest past of an account under a protocol version. Before version 4, state grows with it.
+func GetMaxPastDuration(version uint32) time.Duration {
+	if version < protocol.Version4 {
+		return maxChannelPast
+	}
+	return maxOutcomePast
+}
+
+func (t *Traffic) validate(version uint32) error {
+	maxDuration := GetMaxPastDuration(version)
+	switch maxSent := max(uint64(t.End.Sub(t.Start)/maxChannelPast), 1) * maxDailySent; {
 	case *t == Traffic{}:
-	case t.Start < 0 || t.End <= t.Start || int64(t.End-t.Start) > MaxPastDuration.Milliseconds():
-		return fmt.Errorf("its past is from %d to %d ms, expected a length of 1ms to %s", t.Start, t.End, MaxPastDuration)
-	case t.SentCount > maxPastSent:
-		return fmt.Errorf("it has sent %d payments before genesis, expected at most %d", t.SentCount, maxPastSent)
+	case t.Start < 0 || t.End <= t.Start || int64(t.End-t.Start) > maxDuration.Milliseconds():
+		return fmt.Errorf("its past is from %d to %d ms, expected a length of 1ms to %s", t.Start, t.End, maxDuration)
+	case t.SentCount > maxSent:
+		return fmt.Errorf("it has sent %d payments before genesis, expected at most %d", t.SentCount, maxSent)
 	}
 	return nil
 }

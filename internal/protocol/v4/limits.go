@@ -10,8 +10,10 @@ const (
 	MaxCongestedChains = 1 << 14
 	// MaxStreamBytes is the unacknowledged size from which a stream accepts no message of an operation.
 	MaxStreamBytes = 64 << 20
-	// MaxBatchMessages and MaxBatchDataBytes bound the messages that one batch sends, and their Data. The largest input fits both.
-	MaxBatchMessages, MaxBatchDataBytes = 1 << 18, 16 << 20
+	// MaxBatchMessages bounds the messages that one batch sends. The largest input fits.
+	MaxBatchMessages = 1 << 18
+	// MaxBatchDataBytes bounds the Data of those messages.
+	MaxBatchDataBytes = 16 << 20
 	// UnfinishedChunkMessages is the number of messages in one leaf of an unfinished record.
 	UnfinishedChunkMessages = 256
 	// OutcomeBucketInterval is the unit of time in which outcomes expire.

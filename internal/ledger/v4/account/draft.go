@@ -45,6 +45,14 @@ type Draft struct {
 	changed *Details
 }
 
+// NewAbsentRow returns the version of a chain that has no row. The admin chain is open before its first block.
+func NewAbsentRow(chain protocol.ChainID) v4.Row {
+	if chain == protocol.AdminChain {
+		return v4.Row{Chain: chain, State: v4.State{Kind: protocol.ChainAdmin}}
+	}
+	return v4.Row{Chain: chain}
+}
+
 // noDetails is what an ordinary account reads.
 var noDetails Details
 

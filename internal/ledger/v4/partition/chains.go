@@ -66,7 +66,7 @@ func (s *chainSet) listUnavailable() []protocol.ChainID {
 // loadDraft sets draft to the chain at slot, which is rows.NoSlot for a chain that is not open.
 func (s *chainSet) loadDraft(draft *account.Draft, chain protocol.ChainID, slot rows.Slot) {
 	if slot == rows.NoSlot {
-		*draft = account.Draft{Row: v4.Row{Chain: chain}}
+		*draft = account.Draft{Row: account.NewAbsentRow(chain)}
 	} else {
 		*draft = account.Draft{Row: *s.table.GetRow(slot)}
 	}

@@ -81,8 +81,12 @@ func (e *Execution) startBatch(p *Partition, header *protocol.Header, epoch *pro
 }
 
 func (e *Execution) applyAcks(acks []v4.Ack) error {
-	if len(acks) > 0 {
+	isRecovery := e.header.Generation != e.partition.header.Generation
+	if len(acks) > 0 || isRecovery {
 		e.state.Peers = slices.Clone(e.state.Peers)
+	}
+	for index := 0; isRecovery && index < len(e.state.Peers); index++ {
+		e.state.Peers[index].Height = 0 // The recovery may have discarded that batch.
 	}
 	for index := range acks {
 		ack := &acks[index]

@@ -4,12 +4,23 @@ import (
 	"fmt"
 
 	"github.com/corvane-pay/cairn/internal/ledger/v4/manifest"
+	"github.com/corvane-pay/cairn/internal/ledger/v4/outcomes"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/rows"
+	"github.com/corvane-pay/cairn/internal/ledger/v4/stream"
+	"github.com/corvane-pay/cairn/internal/protocol"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 )
 
-// IndexSnapshots returns the manifest and the table of snapshots, which ascend strictly by chain. It serves
-// genesis, whose header needs the manifest's root. A restore gets both from verified pieces instead.
+// DescribeGenesis returns the roots and the savepoint record of a partition that has no message yet.
+// log is empty, except in a test network with a past.
+func DescribeGenesis(parameters *protocol.Parameters, id protocol.PartitionID, log *outcomes.Log) (protocol.StateRoots, []byte) {
+	p := &Partition{streams: stream.NewSet(parameters, id), outcomes: log}
+	p.state = v4.PartitionState{Peers: make([]v4.Peer, parameters.PartitionCount), Outcomes: log.GetState()}
+	return protocol.StateRoots{Streams: v4.ComputeStreamsRoot(p.streams.States()), State: p.state.ComputeHash()}, p.AppendSavepointRecord(nil)
+}
+
+// IndexSnapshots returns the arguments of Restorer.SetChains for snapshots that are all in memory and
+// ascend strictly by chain. A start from a store or from peers gets both from verified pieces instead.
 func IndexSnapshots(snapshots []v4.Snapshot) (*manifest.Tree, *rows.Table, error) {
 	leaves, table := make([]manifest.Leaf, len(snapshots)), rows.NewTable()
 	for index := range snapshots {

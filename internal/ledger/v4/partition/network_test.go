@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/ledger/v4/outcomes"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/partition"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/accumulator"
@@ -64,7 +65,6 @@ func newTestNetwork(t require.TestingT, options networkOptions) *testNetwork {
 		all = append(all, v4.Snapshot{Row: v4.Row{Chain: chain + 1, State: state}})
 	}
 	n.model = newModel(t, n.network, all)
-	all = append(all, v4.Snapshot{Row: v4.Row{Chain: protocol.AdminChain, State: v4.State{Kind: protocol.ChainAdmin}}})
 	for id := range protocol.PartitionID(options.partitionCount) {
 		n.addPartition(id, slices.DeleteFunc(slices.Clone(all), func(s v4.Snapshot) bool { return n.network.PartitionOf(s.Chain) != id }))
 	}
@@ -74,7 +74,11 @@ func newTestNetwork(t require.TestingT, options networkOptions) *testNetwork {
 func (n *testNetwork) addPartition(id protocol.PartitionID, snapshots []v4.Snapshot) {
 	tree, _, err := partition.IndexSnapshots(snapshots)
 	require.NoError(n.t, err)
-	header := protocol.Header{Network: n.network.ID, Partition: id, Timestamp: n.now, ManifestRoot: tree.Root(), ReplayFrom: 1}
+	roots, record := partition.DescribeGenesis(&n.network.Parameters, id, outcomes.NewLog())
+	header := protocol.Header{
+		Network: n.network.ID, Partition: id, Timestamp: n.now, ProtocolVersion: protocol.Version4,
+		ManifestRoot: tree.Root(), ReplayFrom: 1, MessagesRoot: roots.Streams, StateHash: roots.State,
+	}
 	n.logs = append(n.logs, []certifiedBatch{{header: header}})
 	n.trees = append(n.trees, make([]accumulator.Tree, n.network.PartitionCount))
 	store := newMemoryStore()
@@ -82,7 +86,7 @@ func (n *testNetwork) addPartition(id protocol.PartitionID, snapshots []v4.Snaps
 		store.snapshots[snapshots[index].Chain] = codec.Encode(&snapshots[index])
 	}
 	for node := range n.nodes {
-		n.nodes[node] = append(n.nodes[node], n.restoreReplica(&header, nil, store.clone(), restoreOptions{}))
+		n.nodes[node] = append(n.nodes[node], n.restoreReplica(&header, record, store.clone(), restoreOptions{}))
 	}
 }
 
@@ -103,10 +107,12 @@ func (n *testNetwork) submitOperation(operation protocol.Operation) *protocol.Op
 		operation.ID = n.newID(n.now)
 	}
 	request := partition.Request{Operation: &operation, Digest: operation.ComputeDigest(n.network.ID), Key: ownerKey}
-	if operation.Kind == protocol.OperationOpenChain || operation.Kind == protocol.OperationSetQuota {
+	switch operation.Kind {
+	case protocol.OperationOpenChain:
 		request.Key = registrarKey
-	} else if operation.Kind == protocol.OperationChangeCommittee {
+	case protocol.OperationChangeCommittee:
 		request.Key = protocol.PublicKey{}
+	default:
 	}
 	id := n.network.PartitionOf(operation.Chain)
 	n.pending[id] = append(n.pending[id], request)

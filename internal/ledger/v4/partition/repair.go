@@ -31,6 +31,9 @@ type Repair struct {
 func NewRepair(config Config, snapshot *v4.Snapshot) *Repair {
 	r := &Repair{config: config, row: snapshot.Row, messages: slices.Clip(snapshot.Unfinished)}
 	r.unfinished = v4.ComputeUnfinishedRef(snapshot.Unfinished)
+	if snapshot.Kind == protocol.ChainPlaceholder {
+		r.row = account.NewAbsentRow(snapshot.Chain)
+	}
 	if snapshot.Extension != nil {
 		r.details = account.NewDetails(snapshot.Extension, r.OpenRecordPages(snapshot.Chain))
 	}
@@ -97,7 +100,7 @@ func (p *Partition) FinishRepair(r *Repair) error {
 	if !p.isLatestVersion(r) {
 		return fmt.Errorf("repair of chain %d ends with block %d of batch %d, which is not its latest", chain, r.row.Height, r.row.BatchHeight)
 	}
-	if r.row.Kind != protocol.ChainPlaceholder {
+	if r.row != account.NewAbsentRow(chain) {
 		slot, _ := p.chains.table.Find(chain)
 		p.chains.storeDraft(&account.Draft{Row: r.row}, slot)
 		p.chains.storeDetails(&r.row, r.details)
@@ -120,7 +123,7 @@ func (p *Partition) isLatestVersion(r *Repair) bool {
 	}
 	leaf, found := p.manifest.Get(chain)
 	if !found {
-		return r.row == v4.Row{Chain: chain}
+		return r.row == account.NewAbsentRow(chain)
 	}
 	return new(r.row.NewCheckpoint(r.row.ComputeHash(chain), r.unfinished)).ComputeLeaf() == leaf
 }

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 
@@ -36,8 +37,7 @@ type Restorer struct {
 	partition *Partition
 	outcomes  *outcomes.Loader
 	// mutex guards partition and streams during step 1.
-	mutex sync.Mutex
-	// streams is nil at genesis.
+	mutex   sync.Mutex
 	streams *stream.Rebuilder
 
 	// nextHeight is that of the next batch of the tail, and lastHash the hash of the one before it, once there is one.
@@ -57,7 +57,7 @@ type replayScratch struct {
 }
 
 // NewRestorer verifies the result of AppendSavepointRecord against a certified pivot, and reads the pages of the inbox
-// and of the partition's refunds. At genesis it ignores record. The error wraps ErrInvalidSnapshot, or is that of a page.
+// and of the partition's refunds. The error wraps ErrInvalidSnapshot, or is that of a page.
 func NewRestorer(config Config, pivot *protocol.Header, record []byte) (*Restorer, error) {
 	p := &Partition{config: config, header: *pivot, chains: newChainSet(config.Pages)}
 	p.schedule = checkpointSchedule{interval: config.Network.CheckpointInterval, older: getPosition(pivot), newer: getPosition(pivot)}
@@ -70,26 +70,21 @@ func NewRestorer(config Config, pivot *protocol.Header, record []byte) (*Restore
 
 func (r *Restorer) openRecord(record []byte) (err error) {
 	p, parameters := r.partition, &r.partition.config.Network.Parameters
-	outline := outcomes.NewLog().AppendOutline(nil)
-	if p.header.Height == 0 {
-		p.state.Peers = make([]v4.Peer, parameters.PartitionCount)
-	} else {
-		reader := codec.NewReader(record)
-		p.state.Decode(reader)
-		frontiers := reader.ReadBytes(stream.MaxSnapshotBytes)
-		outline = reader.ReadBytes(maxOutlineBytes)
-		if err := reader.Finish(); err != nil {
-			return fmt.Errorf("%w: %w", ErrInvalidSnapshot, err)
-		}
-		if hash := p.state.ComputeHash(); hash != p.header.StateHash {
-			return fmt.Errorf("%w: the partition's state has hash %s, expected %s", ErrInvalidSnapshot, hash, p.header.StateHash)
-		}
-		if _, err := stream.DecodeSnapshot(parameters, &p.header, frontiers); err != nil {
-			return fmt.Errorf("%w: %w", ErrInvalidSnapshot, err)
-		}
-		if r.streams, err = stream.NewRebuilder(parameters, &p.header, frontiers, p.state.Refunds, p.config.Pages.OpenRefundPages()); err != nil {
-			return err
-		}
+	reader := codec.NewReader(record)
+	p.state.Decode(reader)
+	frontiers := reader.ReadBytes(stream.MaxSnapshotBytes)
+	outline := reader.ReadBytes(maxOutlineBytes)
+	if err := reader.Finish(); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidSnapshot, err)
+	}
+	if hash := p.state.ComputeHash(); hash != p.header.StateHash {
+		return fmt.Errorf("%w: the partition's state has hash %s, expected %s", ErrInvalidSnapshot, hash, p.header.StateHash)
+	}
+	r.streams, err = stream.NewRebuilder(parameters, &p.header, frontiers, p.state.Refunds, p.config.Pages.OpenRefundPages())
+	if errors.Is(err, stream.ErrInvalidSnapshot) {
+		return fmt.Errorf("%w: %w", ErrInvalidSnapshot, err)
+	} else if err != nil {
+		return err
 	}
 	if r.outcomes, err = outcomes.NewLoader(p.state.Outcomes, outline); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidSnapshot, err)
@@ -122,7 +117,7 @@ func (r *Restorer) AddSnapshot(snapshot *v4.Snapshot) {
 	if details != nil {
 		p.chains.details[snapshot.Chain] = details
 	}
-	if len(snapshot.Unfinished) > 0 && r.streams != nil {
+	if len(snapshot.Unfinished) > 0 {
 		r.streams.AddMessages(snapshot.Unfinished)
 		p.schedule.recordCheckpoint(snapshot.Chain, getPosition(&p.header), uint64(len(snapshot.Unfinished)))
 	}
@@ -212,10 +207,6 @@ func (r *Restorer) Finish() (*Partition, error) {
 	if p.outcomes, err = r.outcomes.Finish(); err != nil {
 		return nil, err
 	}
-	if r.streams == nil {
-		p.streams = stream.NewSet(&p.config.Network.Parameters, p.config.Partition)
-	} else {
-		p.streams = r.streams.Finish()
-	}
+	p.streams = r.streams.Finish()
 	return p, nil
 }

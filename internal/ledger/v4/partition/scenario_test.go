@@ -260,7 +260,7 @@ func TestPartitionRefundsAnUnopenedChainWithoutARow(t *testing.T) {
 	}
 	n.settlePayments()
 	require.EqualValues(t, initialBalance, n.getBalance(2))
-	require.EqualValues(t, 4, rowCount)
+	require.EqualValues(t, 3, rowCount)
 	_, _, err := n.getReplica(0, unopened).ReadChain(unopened)
 	require.ErrorIs(t, err, partition.ErrUnknownChain)
 
