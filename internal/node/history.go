@@ -30,8 +30,6 @@ type historyService struct {
 	startStores []*historystore.Store
 	probeErr    error
 	files       *offline.Node
-	// loaded holds the result of loadHistoryWithRetries, in the order of the node's partitions.
-	loaded []*offline.StartingPartition
 	// partitions is complete once the replicas have started.
 	partitions map[protocol.PartitionID]*historyPartition
 }
@@ -94,7 +92,6 @@ func (n *node) loadHistoryWithRetries(configs []*replica.Config) error {
 	for _, config := range configs {
 		loader.Partitions = append(loader.Partitions, &offline.StartingPartition{ID: config.Partition, Store: config.Store, Log: config.Log})
 	}
-	h.loaded = loader.Partitions
 	// An execution from genesis would take days, and no later start would import a snapshot. It is short only in the launch window.
 	loader.CanUseGenesis = n.config.AccountsFile != "" && protocol.NewTimestamp(n.clock.Now()) <= n.genesis.LaunchDeadline
 	for {
@@ -110,15 +107,19 @@ func (n *node) loadHistoryWithRetries(configs []*replica.Config) error {
 	}
 }
 
-// reportStoredEnd tells the replica at index, before its start, how its tip relates to the end of the history stores.
-func (n *node) reportStoredEnd(index int, opened *replica.Replica) error {
+// reportStoredEnd tells opened, before its start, how its tip relates to the end of the history stores.
+func (n *node) reportStoredEnd(opened *replica.Replica) error {
 	if !n.config.Archive {
 		return nil
 	}
-	if n.history != nil && n.history.loaded[index].StoredEnd != nil {
-		opened.SetStoredEnd(n.history.loaded[index].StoredEnd)
+	// Both files also count after the store has been removed from history.store_urls.
+	storedEnd, err := offline.ReadStoredEnd(n.config.DataDirectory, opened.GetInitialTip().Partition)
+	if err != nil {
+		return err
 	}
-	// The marker also counts after the store has been removed from history.store_urls.
+	if storedEnd != nil {
+		opened.SetStoredEnd(storedEnd)
+	}
 	isFromStore, err := offline.IsTipFromStore(n.config.DataDirectory, opened.GetInitialTip())
 	if isFromStore {
 		opened.MarkTipFromStore()

@@ -81,7 +81,7 @@ func (n *node) openReplicas() (*replicaSet, error) {
 	for index, opened := range set.ListReplicas() {
 		partition := n.partitionIDs[index]
 		set.partitions[partition] = hostedPartition{set.partitions[partition].loop, opened}
-		if err := n.reportStoredEnd(index, opened); err != nil {
+		if err := n.reportStoredEnd(opened); err != nil {
 			return nil, err
 		}
 	}

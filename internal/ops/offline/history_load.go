@@ -12,7 +12,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/storage"
 	"github.com/corvane-pay/cairn/internal/storage/historystore"
 )
@@ -36,9 +38,6 @@ type StartingPartition struct {
 	ID    protocol.PartitionID
 	Store *storage.PartitionStore
 	Log   *storage.Log
-	// StoredEnd, which LoadHistory sets, certifies the last batch of the stores if a failed read has kept the log below it.
-	// The replica must present it to its peers, which would otherwise take the log's end for the archive's latest state.
-	StoredEnd *protocol.Certificate
 
 	// requiredHeight is the end of the first verified segment that was found above the log, or 0.
 	requiredHeight protocol.BatchHeight
@@ -54,7 +53,7 @@ type StartingPartition struct {
 //
 // It continues all logs from the same stores, or none. After a rollback of every machine, the members rely on the
 // archives' last batches, so a partition whose log stays old would otherwise continue from its backup. If only a fork
-// check keeps failing, it continues none and sets each StoredEnd, because one unreadable segment must not block the start.
+// check keeps failing, it continues none and saves the result of ReadStoredEnd, because one unreadable segment must not block the start.
 type HistoryLoader struct {
 	Node       *Node
 	Partitions []*StartingPartition
@@ -138,7 +137,10 @@ func (l *HistoryLoader) continueLogs(ctx context.Context, stores []*historystore
 		}
 		l.Logger.Warn("starting below the end of the history store, so the peers must have the later batches", "error", outages)
 		for index, p := range l.Partitions {
-			p.StoredEnd, p.segment = storedEnds[index], nil
+			p.segment = nil
+			if err := l.saveStoredEnd(storedEnds[index]); err != nil {
+				return err
+			}
 		}
 		return nil
 	}
@@ -229,6 +231,36 @@ func (l *HistoryLoader) appendMarkedSegment(p *StartingPartition) error {
 		}
 	}
 	return err
+}
+
+// saveStoredEnd does nothing if certificate is nil.
+func (l *HistoryLoader) saveStoredEnd(certificate *protocol.Certificate) error {
+	if certificate == nil {
+		return nil
+	}
+	path := formatStoredEndPath(l.DataDirectory, certificate.Header.Partition)
+	return errors.Join(config.WriteFile(path, codec.Encode(certificate), config.PublicFileMode), syncDirectory(l.DataDirectory))
+}
+
+// ReadStoredEnd returns the certificate of the stores' last batch, if a failed read has kept the log of partition below it at any start, or nil.
+// The replica must present it to its peers, which would otherwise take the log's end for the archive's latest state.
+func ReadStoredEnd(dataDirectory string, partition protocol.PartitionID) (*protocol.Certificate, error) {
+	path := formatStoredEndPath(dataDirectory, partition)
+	encoded, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	certificate, err := codec.Decode[protocol.Certificate](encoded)
+	if err != nil {
+		return nil, fmt.Errorf("%s is damaged; delete it once the archive's history stores are readable: %w", path, err)
+	}
+	return certificate, nil
+}
+
+func formatStoredEndPath(dataDirectory string, partition protocol.PartitionID) string {
+	return filepath.Join(dataDirectory, fmt.Sprint("stored-end-", partition))
 }
 
 // IsTipFromStore reports whether any start of the archive with dataDirectory has taken tip from the end of a history store.

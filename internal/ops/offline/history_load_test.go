@@ -194,8 +194,8 @@ func TestUnreadableSegmentEndsTheWaitOnlyIfEveryStoredEndIsKnown(t *testing.T) {
 
 			for _, p := range a.loader.Partitions {
 				if test.expectedErr == nil {
-					require.EqualValues(t, 7, p.StoredEnd.Header.Height)
-					require.Equal(t, p.ID, p.StoredEnd.Header.Partition)
+					require.EqualValues(t, 7, readStoredEnd(t, a.loader, p).Header.Height)
+					require.Equal(t, p.ID, readStoredEnd(t, a.loader, p).Header.Partition)
 				}
 			}
 		})
@@ -217,19 +217,18 @@ func TestKnownBugUnreadableCommitteeChangeHidesTheLaterBatchesOfAStore(t *testin
 	a.startOutage(0, "epochs")
 	a.requireLoad(nil, 2)
 	for _, p := range a.loader.Partitions {
-		require.Nil(t, p.StoredEnd, "the bug is fixed: require a wait or a StoredEnd")
+		require.Nil(t, readStoredEnd(t, a.loader, p), "the bug is fixed: require a wait or a stored end")
 	}
 }
 
-// See journal/bug-restart-forgets-a-stored-end.md.
-func TestKnownBugRestartDuringAnOutageForgetsAStoredEnd(t *testing.T) {
+func TestRestartDuringAnOutageKeepsAStoredEnd(t *testing.T) {
 	a := createRolledBackArchive(t, [2]protocol.BatchHeight{6, 6}, 7)
 	a.startOutage(0, historystore.FormatSegmentName(1, protocol.BatchRange{First: 4, Last: 4}))
 	a.requireLoad(ErrContinuationUnavailable, 2)
 	a.requireLoad(nil, 2)
 	restarted := &HistoryLoader{Node: a.loader.Node, DataDirectory: a.loader.DataDirectory, Logger: a.loader.Logger}
 	for _, p := range a.loader.Partitions {
-		require.NotNil(t, p.StoredEnd)
+		require.NotNil(t, readStoredEnd(t, a.loader, p))
 		restarted.Partitions = append(restarted.Partitions, &StartingPartition{ID: p.ID, Store: p.Store, Log: p.Log})
 	}
 
@@ -238,6 +237,12 @@ func TestKnownBugRestartDuringAnOutageForgetsAStoredEnd(t *testing.T) {
 	a.requireLoad(nil, 2)
 
 	for _, p := range restarted.Partitions {
-		require.Nil(t, p.StoredEnd, "the bug is fixed: require the StoredEnd of the first start")
+		require.EqualValues(t, 7, readStoredEnd(t, a.loader, p).Header.Height)
 	}
+}
+
+func readStoredEnd(t *testing.T, loader *HistoryLoader, p *StartingPartition) *protocol.Certificate {
+	certificate, err := ReadStoredEnd(loader.DataDirectory, p.ID)
+	require.NoError(t, err)
+	return certificate
 }
