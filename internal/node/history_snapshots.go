@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/async"
+	"github.com/corvane-pay/cairn/internal/engine/versions"
 	"github.com/corvane-pay/cairn/internal/ops/offline"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica"
@@ -43,12 +44,12 @@ func (n *node) uploadDueSnapshots(storeIndex int) {
 	interval := protocol.Timestamp(time.Duration(n.config.History.SnapshotInterval).Milliseconds())
 	for _, id := range n.partitionIDs {
 		p, status := n.history.partitions[id], n.replicas.Load().partitions[id].replica.Status()
-		savepoints := p.store.ListSavepoints()
+		savepoints := versions.ListSavepoints(p.store)
 		if status.Phase != replica.PhaseReady || len(savepoints) == 0 {
 			continue
 		}
 		savepoint := savepoints[len(savepoints)-1]
-		header := &savepoint.Certificate.Header
+		header := &savepoint.Header
 		p.mutex.Lock()
 		isDue, invalid := header.Timestamp >= p.nextUploadTimes[storeIndex], p.invalid
 		p.mutex.Unlock()

@@ -114,7 +114,7 @@ func RemoveDiscardedBatches(config *Config) error {
 		return nil
 	}
 	savepoints := versions.ListSavepoints(config.Store)
-	firstDiscarded := slices.IndexFunc(savepoints, func(savepoint *protocol.Certificate) bool {
+	firstDiscarded := slices.IndexFunc(savepoints, func(savepoint engine.Savepoint) bool {
 		return config.Verifier.CheckBatchRetained(&savepoint.Header) != nil
 	})
 	if height, isShortened := findRetainedHeight(config); isShortened {

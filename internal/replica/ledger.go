@@ -12,7 +12,7 @@ import (
 // openLedger opens the store's latest savepoint, which must exist, and starts to apply the log.
 func (r *Replica) openLedger() error {
 	savepoints := versions.ListSavepoints(r.config.Store)
-	pivot := savepoints[len(savepoints)-1]
+	pivot := savepoints[len(savepoints)-1].Certificate
 	if err := r.checkProtocolVersion(pivot.Header.NextEpoch()); err != nil {
 		r.stopPartition(err) // No other savepoint can help.
 		return err

@@ -146,7 +146,7 @@ func (r *Replica) findOldestRetainedSavepoint() *protocol.Certificate {
 	for len(savepoints) > retainedSavepoints && savepoints[retainedSavepoints].Header.Height <= durableHeight && savepoints[1].Header.Height <= leasedHeight {
 		savepoints = savepoints[1:]
 	}
-	return savepoints[0]
+	return savepoints[0].Certificate
 }
 
 func (r *Replica) pruneStorage() {

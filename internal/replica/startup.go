@@ -52,7 +52,9 @@ func (r *Replica) recoverLog() error {
 		return err
 	}
 	known := []*protocol.Certificate{config.Genesis.Certificate(config.Partition), r.log.Floor()}
-	known = append(known, versions.ListSavepoints(config.Store)...)
+	for _, savepoint := range versions.ListSavepoints(config.Store) {
+		known = append(known, savepoint.Certificate)
+	}
 	if last >= first {
 		switch batch, err := r.readBatch(last); {
 		case errors.Is(err, storage.ErrCorrupt):

@@ -3,16 +3,21 @@ package v3
 import (
 	"slices"
 
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
-// ListSavepoints returns the certificates of the savepoints in store, in ascending order.
-func ListSavepoints(store *storage.PartitionStore) (certificates []*protocol.Certificate) {
-	for _, savepoint := range store.ListSavepoints() {
-		certificates = append(certificates, savepoint.Certificate)
+// ListSavepoints returns the savepoints in store, in ascending order.
+func ListSavepoints(store *storage.PartitionStore) (savepoints []engine.Savepoint) {
+	for _, stored := range store.ListSavepoints() {
+		savepoint := engine.Savepoint{Certificate: stored.Certificate}
+		for _, unsaved := range stored.Unsaved {
+			savepoint.Unsaved = append(savepoint.Unsaved, engine.UnsavedChain{Chain: unsaved.Chain, ReplayFrom: unsaved.ReplayFrom})
+		}
+		savepoints = append(savepoints, savepoint)
 	}
-	return certificates
+	return savepoints
 }
 
 // RemoveSavepointsFrom returns store to its latest savepoint below height, or empties it if there is none.

@@ -57,8 +57,11 @@ type implementation struct {
 	commitAccounts func(*protocol.Genesis, genesis.Accounts) error
 	importGenesis  func(*protocol.Genesis, protocol.PartitionID, genesis.Accounts, *storage.PartitionStore) error
 
-	listSavepoints       func(*storage.PartitionStore) []*protocol.Certificate
+	listSavepoints       func(*storage.PartitionStore) []engine.Savepoint
 	removeSavepointsFrom func(*storage.PartitionStore, protocol.BatchHeight) error
+
+	exportState func(*storage.PartitionStore, *protocol.Header, engine.FrameTaskRunner) (uint64, error)
+	importState func(*storage.PartitionStore, *protocol.Certificate, func() ([]byte, error)) (engine.ImportedState, error)
 }
 
 // implementations is in ascending order. A replica stops before an epoch above protocol.Version.
@@ -67,6 +70,7 @@ var implementations = []implementation{
 		firstVersion: protocol.Version1, newEngine: newVersion3Engine, decodeBatch: v3.DecodeBatch,
 		commitAccounts: genesis.CommitAccounts, importGenesis: genesis.ImportPartition,
 		listSavepoints: v3.ListSavepoints, removeSavepointsFrom: v3.RemoveSavepointsFrom,
+		exportState: v3.ExportState, importState: v3.ImportState,
 	},
 }
 
@@ -91,25 +95,28 @@ func NewEngine(config Config) engine.Engine {
 	return selectImplementation(findStateVersion(config.Verifier, ListSavepoints(config.Store))).newEngine(&config)
 }
 
-func findStateVersion(verifier *protocol.Verifier, savepoints []*protocol.Certificate) uint32 {
+func findStateVersion(verifier *protocol.Verifier, savepoints []engine.Savepoint) uint32 {
 	if len(savepoints) == 0 {
 		return verifier.LatestEpoch().ProtocolVersion
 	}
-	// The header of genesis names no version, and the verifier has no record before its trust root.
-	header := &savepoints[len(savepoints)-1].Header
+	return findHeaderVersion(verifier, &savepoints[len(savepoints)-1].Header)
+}
+
+// findHeaderVersion also serves genesis, whose header names no version, and a batch before the trust root, which has no record.
+func findHeaderVersion(verifier *protocol.Verifier, header *protocol.Header) uint32 {
 	if record, isKnown := verifier.FindEpoch(header.Epoch); isKnown {
 		return record.ProtocolVersion
 	}
 	return header.GetVersion()
 }
 
-// ListSavepoints returns the certificates of the durable savepoints of all implementations, in ascending order.
+// ListSavepoints returns the durable savepoints of all implementations, in ascending order.
 // It does not block, and is safe for concurrent use.
-func ListSavepoints(store *storage.PartitionStore) (certificates []*protocol.Certificate) {
+func ListSavepoints(store *storage.PartitionStore) (savepoints []engine.Savepoint) {
 	for _, each := range implementations {
-		certificates = append(certificates, each.listSavepoints(store)...)
+		savepoints = append(savepoints, each.listSavepoints(store)...)
 	}
-	return certificates
+	return savepoints
 }
 
 // RemoveSavepointsFrom durably removes the savepoints at and above height. No engine may use store meanwhile.
@@ -120,6 +127,21 @@ func RemoveSavepointsFrom(store *storage.PartitionStore, height protocol.BatchHe
 		}
 	}
 	return nil
+}
+
+// ExportState verifies the savepoint of store at pivot, and writes it as frames. It blocks.
+func ExportState(
+	verifier *protocol.Verifier, store *storage.PartitionStore, pivot *protocol.Header, runTasks engine.FrameTaskRunner,
+) (unfinishedMessages uint64, err error) {
+	return selectImplementation(findHeaderVersion(verifier, pivot)).exportState(store, pivot, runTasks)
+}
+
+// ImportState reads exactly the frames that ExportState has written for pivot, and verifies them against it.
+// store, if not nil, receives the data and must have no savepoint. It blocks.
+func ImportState(
+	verifier *protocol.Verifier, store *storage.PartitionStore, pivot *protocol.Certificate, readFrame func() ([]byte, error),
+) (engine.ImportedState, error) {
+	return selectImplementation(findHeaderVersion(verifier, &pivot.Header)).importState(store, pivot, readFrame)
 }
 
 // CommitAccounts sets the fields of document that follow from accounts, by the rules of its protocol version.

@@ -36,13 +36,13 @@ func TestStateHasTheVersionOfItsLatestSavepoint(t *testing.T) {
 	next, change := committee.ProposeSuccessor()
 	verifier := committee.NewVerifier(t)
 	require.NoError(t, verifier.AddEpochChange(committee.CertifyChange(change, protocol.ResultApplied)))
-	genesis := committee.Genesis.Certificate(0)
-	switching := &protocol.Certificate{Header: protocol.Header{ProtocolVersion: protocol.Version2, SwitchesEpoch: true}}
-	switched := &protocol.Certificate{Header: protocol.Header{Epoch: 1}}
+	genesis := engine.Savepoint{Certificate: committee.Genesis.Certificate(0)}
+	switching := engine.Savepoint{Certificate: &protocol.Certificate{Header: protocol.Header{ProtocolVersion: protocol.Version2, SwitchesEpoch: true}}}
+	switched := engine.Savepoint{Certificate: &protocol.Certificate{Header: protocol.Header{Epoch: 1}}}
 
 	require.EqualValues(t, protocol.Version, findStateVersion(verifier, nil))
-	require.EqualValues(t, protocol.Version2, findStateVersion(verifier, []*protocol.Certificate{genesis}))
-	require.EqualValues(t, protocol.Version2, findStateVersion(verifier, []*protocol.Certificate{genesis, switching}))
-	require.EqualValues(t, protocol.Version, findStateVersion(verifier, []*protocol.Certificate{switching, switched}))
-	require.EqualValues(t, protocol.Version2, findStateVersion(next.NewVerifier(t), []*protocol.Certificate{switching}), "before the trust root")
+	require.EqualValues(t, protocol.Version2, findStateVersion(verifier, []engine.Savepoint{genesis}))
+	require.EqualValues(t, protocol.Version2, findStateVersion(verifier, []engine.Savepoint{genesis, switching}))
+	require.EqualValues(t, protocol.Version, findStateVersion(verifier, []engine.Savepoint{switching, switched}))
+	require.EqualValues(t, protocol.Version2, findStateVersion(next.NewVerifier(t), []engine.Savepoint{switching}), "before the trust root")
 }

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/corvane-pay/cairn/internal/engine/versions"
 	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
@@ -160,7 +161,7 @@ func (l *HistoryLoader) listStoredEnds(stores []*historystore.Store, searchErr e
 		_, last := p.Log.Bounds()
 		// Peers can ignore a certificate of an earlier epoch, and a snapshot is imported only below the log's end.
 		isOldEpoch := p.lastCertificate != nil && p.lastCertificate.Header.Epoch < l.Node.Verifier.LatestEpoch().Epoch
-		if isOldEpoch || len(p.Store.ListSavepoints()) == 0 || max(last, p.storedHeight) < p.requiredHeight {
+		if isOldEpoch || len(versions.ListSavepoints(p.Store)) == 0 || max(last, p.storedHeight) < p.requiredHeight {
 			return nil
 		}
 		storedEnds = append(storedEnds, p.lastCertificate)

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"slices"
 
+	"github.com/corvane-pay/cairn/internal/engine/versions"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/storage"
@@ -122,7 +123,7 @@ func isStoreOutage(err error) bool {
 func (n *Node) importLatestSnapshot(
 	ctx context.Context, stores []*historystore.Store, partition protocol.PartitionID, store *storage.PartitionStore, log *storage.Log, outages error, logger *slog.Logger,
 ) error {
-	if len(store.ListSavepoints()) > 0 {
+	if len(versions.ListSavepoints(store)) > 0 {
 		return nil
 	}
 	snapshots, err := ListStoredSnapshots(ctx, stores, partition)

@@ -3,6 +3,7 @@ package offline
 import (
 	"time"
 
+	"github.com/corvane-pay/cairn/internal/engine/versions"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
@@ -60,8 +61,8 @@ func (p *storedPartition) describeData() (result PartitionInspection, err error)
 		Partition: p.id, LogDamaged: p.recovered.Damaged, HasVotingState: p.recovered.VotingState != nil, RestartHeight: p.findFirstReplayedHeight(),
 	}
 	result.FirstBatchHeight, result.LastBatchHeight = p.log.Bounds()
-	for _, savepoint := range p.store.ListSavepoints() {
-		described := describeSavepoint(&savepoint.Certificate.Header)
+	for _, savepoint := range versions.ListSavepoints(p.store) {
+		described := describeSavepoint(&savepoint.Header)
 		for _, unsaved := range savepoint.Unsaved {
 			described.UnsavedChains = append(described.UnsavedChains, unsaved.Chain)
 		}
@@ -77,11 +78,11 @@ func describeSavepoint(header *protocol.Header) SavepointInspection {
 
 // findRestartHeight returns the first batch that one of the savepoints needs, or 1 if there is none.
 func (p *storedPartition) findRestartHeight() protocol.BatchHeight {
-	savepoints := p.store.ListSavepoints()
+	savepoints := versions.ListSavepoints(p.store)
 	if len(savepoints) == 0 {
 		return 1
 	}
-	height := savepoints[0].Certificate.Header.ReplayFrom
+	height := savepoints[0].Header.ReplayFrom
 	for _, unsaved := range savepoints[len(savepoints)-1].Unsaved {
 		if unsaved.ReplayFrom != 0 {
 			height = min(height, unsaved.ReplayFrom)
@@ -93,12 +94,12 @@ func (p *storedPartition) findRestartHeight() protocol.BatchHeight {
 // findFirstReplayedHeight returns the first batch that the next start replays. That start opens
 // the latest savepoint, and fetches an unsaved chain from peers if its batches are pruned.
 func (p *storedPartition) findFirstReplayedHeight() protocol.BatchHeight {
-	savepoints := p.store.ListSavepoints()
+	savepoints := versions.ListSavepoints(p.store)
 	if len(savepoints) == 0 {
 		return 1
 	}
 	latest := savepoints[len(savepoints)-1]
-	height := latest.Certificate.Header.ReplayFrom
+	height := latest.Header.ReplayFrom
 	first, _ := p.log.Bounds()
 	for _, unsaved := range latest.Unsaved {
 		if unsaved.ReplayFrom >= first {

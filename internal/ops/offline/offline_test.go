@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	v3 "github.com/corvane-pay/cairn/internal/engine/v3"
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
 	"github.com/corvane-pay/cairn/internal/ledger/genesis"
 	"github.com/corvane-pay/cairn/internal/storage"
@@ -49,7 +50,7 @@ func exportBytes(t testing.TB, node *Node) []byte {
 
 func TestConcurrentExportWritesFramesInOrderAndReportsWriteError(t *testing.T) {
 	spec := testnet.DefaultSpec()
-	spec.Seed, spec.Validators, spec.Chains, spec.StateBytes = 1, 1, 12*chainsPerTask, 16*maxUnwrittenBytes
+	spec.Seed, spec.Validators, spec.Chains, spec.StateBytes = 1, 1, 12*v3.ChainsPerTask, 16*maxUnwrittenBytes
 	node := importGenesis(t, spec)
 	_, err := node.VerifySnapshot(t.Context(), bytes.NewReader(exportBytes(t, node)))
 	require.NoError(t, err)

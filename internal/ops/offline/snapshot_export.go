@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 
+	"github.com/corvane-pay/cairn/internal/engine/versions"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 )
@@ -34,7 +35,7 @@ func (n *Node) writeSnapshot(ctx context.Context, output io.Writer, header *snap
 	exported := make([]SnapshotPartition, len(partitions))
 	for index := 0; err == nil && index < len(partitions); index++ {
 		source := &exportSource{partition: &partitions[index], output: writer}
-		walker := partitionWalker{n.Verifier, &header.pivots[index], header.listLinks(&header.pivots[index]), source.partition.store, source}
+		walker := partitionWalker{n.Verifier, &header.pivots[index], header.listLinks(&header.pivots[index]), source}
 		exported[index], err = walker.verifyPartition(ctx)
 	}
 	return exported, cmp.Or(err, writer.Flush())
@@ -64,8 +65,8 @@ func (n *Node) buildSnapshotHeader(partitions []storedPartition) (*snapshotHeade
 
 func (p *storedPartition) findCompleteSavepoint() (*protocol.Certificate, error) {
 	first, last := p.log.Bounds()
-	for _, savepoint := range slices.Backward(p.store.ListSavepoints()) {
-		if len(savepoint.Unsaved) == 0 && first <= savepoint.Certificate.Header.ReplayFrom && savepoint.Height() <= last {
+	for _, savepoint := range slices.Backward(versions.ListSavepoints(p.store)) {
+		if len(savepoint.Unsaved) == 0 && first <= savepoint.Header.ReplayFrom && savepoint.Header.Height <= last {
 			return savepoint.Certificate, nil
 		}
 	}

@@ -14,15 +14,13 @@ import (
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
-// importGroupBytes is the amount of one key space, or of the log, that is imported at once.
+// importGroupBytes is the amount of the log that is imported at once.
 const importGroupBytes = 8 << 20
 
 // importTarget receives one partition of a snapshot file. Without a log, it drops the log tail.
 type importTarget struct {
-	store      *storage.PartitionStore
-	log        *storage.Log
-	groups     [storage.KeySpaceCount][]storage.Item
-	groupBytes [storage.KeySpaceCount]int
+	store *storage.PartitionStore
+	log   *storage.Log
 	// entries holds the batches of the next log write.
 	entries    []storage.Entry
 	entryBytes int
@@ -103,7 +101,7 @@ func (n *Node) readSnapshot(ctx context.Context, input io.Reader, targets map[pr
 		return nil, err
 	}
 	var source fileSource
-	source.readItem = func(storage.Key) ([]byte, error) {
+	source.readFrame = func() ([]byte, error) {
 		data, err := readFrame(reader)
 		return data, cmp.Or(err, ctx.Err())
 	}
@@ -115,7 +113,7 @@ func (n *Node) readSnapshot(ctx context.Context, input io.Reader, targets map[pr
 	results := make([]SnapshotPartition, len(header.pivots))
 	for index := range header.pivots {
 		pivot := &header.pivots[index]
-		walker := partitionWalker{n.Verifier, pivot, header.listLinks(pivot), &storage.PartitionStore{}, source}
+		walker := partitionWalker{n.Verifier, pivot, header.listLinks(pivot), &source}
 		if target := targets[pivot.Header.Partition]; target != nil {
 			results[index], err = importPartition(ctx, target, walker, source)
 		} else {
@@ -182,41 +180,21 @@ func importPartition(ctx context.Context, target *importTarget, walker partition
 	if err != nil {
 		return result, err
 	}
-	copyItem := func(key storage.Key) ([]byte, error) {
-		data, err := source.readItem(key)
-		space := key.Space()
-		target.groups[space] = append(target.groups[space], storage.Item{Key: key, Data: data})
-		if target.groupBytes[space] += len(data); err == nil && target.groupBytes[space] >= importGroupBytes {
-			err = target.flushGroup(space)
-		}
-		return data, err
-	}
 	copyBatch := func(height protocol.BatchHeight) (certificate, body []byte, err error) {
 		if certificate, body, err = source.readBatch(height); err == nil && target.log != nil {
 			err = target.appendBatch(certificate, body)
 		}
 		return certificate, body, err
 	}
-	walker.store, walker.source = target.store, fileSource{copyItem, copyBatch}
+	copying := &fileSource{readFrame: source.readFrame, readBatch: copyBatch, store: target.store}
+	walker.source = copying
 	if result, err = walker.verifyPartition(ctx); err == nil {
 		err = target.flushEntries()
-	}
-	for space := 0; err == nil && space < storage.KeySpaceCount; space++ {
-		err = target.flushGroup(space)
 	}
 	if err != nil {
 		return result, err
 	}
-	return result, target.store.CommitRestore(&storage.Savepoint{Certificate: pivot}, nil)
-}
-
-func (t *importTarget) flushGroup(space int) error {
-	items := t.groups[space]
-	if len(items) == 0 {
-		return nil
-	}
-	t.groups[space], t.groupBytes[space] = nil, 0
-	return t.store.Import(items)
+	return result, copying.imported.Commit()
 }
 
 func (t *importTarget) appendBatch(encodedCertificate, body []byte) error {

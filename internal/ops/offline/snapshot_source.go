@@ -8,6 +8,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/corvane-pay/cairn/internal/engine"
+	"github.com/corvane-pay/cairn/internal/engine/versions"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
@@ -19,12 +21,11 @@ const (
 	maxUnwrittenBytes = 1 << 20
 )
 
-type itemReader func(storage.Key) ([]byte, error)
-
 // frameSource runs the tasks that verify a partition. Tasks are started in the order
 // of their frames in a snapshot file. An error of a start is an earlier task's or its own.
 type frameSource interface {
-	startItemTask(tasks *taskGroup, verify func(itemReader) error) error
+	// readState verifies the frames of the state at pivot.
+	readState(ctx context.Context, verifier *protocol.Verifier, pivot *protocol.Certificate) (unfinishedMessages uint64, err error)
 	startBatchTask(tasks *taskGroup, height protocol.BatchHeight, verify func(batchReader) error) error
 }
 
@@ -47,18 +48,21 @@ func (g *taskGroup) startTask(task func() error) error {
 	return context.Cause(g.ctx)
 }
 
-// fileSource reads frames in order. Only an item's content says how many frames
-// follow it, so only batches are verified concurrently.
+// fileSource reads frames in order, and verifies batches concurrently.
 type fileSource struct {
-	readItem  itemReader
+	readFrame func() ([]byte, error)
 	readBatch batchReader
+	// store, if not nil, receives the state, which readState then leaves uncommitted in imported.
+	store    *storage.PartitionStore
+	imported engine.ImportedState
 }
 
-func (s fileSource) startItemTask(_ *taskGroup, verify func(itemReader) error) error {
-	return verify(s.readItem)
+func (s *fileSource) readState(_ context.Context, verifier *protocol.Verifier, pivot *protocol.Certificate) (_ uint64, err error) {
+	s.imported, err = versions.ImportState(verifier, s.store, pivot, s.readFrame)
+	return s.imported.UnfinishedMessages, err
 }
 
-func (s fileSource) startBatchTask(tasks *taskGroup, height protocol.BatchHeight, verify func(batchReader) error) error {
+func (s *fileSource) startBatchTask(tasks *taskGroup, height protocol.BatchHeight, verify func(batchReader) error) error {
 	certificate, body, err := s.readBatch(height)
 	return cmp.Or(tasks.startTask(func() error {
 		return verify(func(protocol.BatchHeight) ([]byte, []byte, error) { return certificate, body, err })
@@ -73,11 +77,15 @@ type exportSource struct {
 	lastTaskDone chan struct{}
 }
 
-func (s *exportSource) startItemTask(tasks *taskGroup, verify func(itemReader) error) error {
-	return s.startTask(tasks, func(writer *orderedWriter) error {
-		return verify(func(key storage.Key) ([]byte, error) {
-			data, err := s.partition.store.Read(key)
-			return data, cmp.Or(err, writer.addFrame(data))
+func (s *exportSource) readState(ctx context.Context, verifier *protocol.Verifier, pivot *protocol.Certificate) (uint64, error) {
+	return versions.ExportState(verifier, s.partition.store, &pivot.Header, func(tasks []engine.FrameTask) error {
+		return runTasks(ctx, func(group *taskGroup) error {
+			for _, task := range tasks {
+				if err := s.startTask(group, func(writer *orderedWriter) error { return task(writer.addFrame) }); err != nil {
+					return err
+				}
+			}
+			return nil
 		})
 	})
 }
