@@ -49,6 +49,8 @@ type partition struct {
 	pending        []v4.Message
 	sent, consumed [partitionCount][]v4.Message
 	isHalted       bool
+	// data is the reference of each new credit.
+	data []byte
 	// The faults of a leader.
 	changeSelection func(*stream.Selection)
 	isTimeFrozen    bool
@@ -104,7 +106,7 @@ func newCluster(t *testing.T, seed uint64) *cluster {
 	for id := range protocol.PartitionID(partitionCount) {
 		p := &partition{cluster: c, id: id, leader: int(id)}
 		c.partitions[id] = p
-		for chain := protocol.ChainID(0); len(p.chains) < 3; chain++ {
+		for chain := protocol.ChainID(0); len(p.chains) < 200; chain++ {
 			if c.committee.Network.PartitionOf(chain) == id {
 				p.chains = append(p.chains, chain)
 			}
@@ -185,7 +187,7 @@ func (p *partition) pay(destination *partition, count int) {
 	for range count {
 		sender := p.chains[len(p.sent[destination.id])%len(p.chains)]
 		message := v4.Message{BlockHeight: 1, Message: protocol.Message{
-			Kind: protocol.MessageCredit, Sender: sender, Payer: sender, Recipient: destination.chains[0],
+			Kind: protocol.MessageCredit, Sender: sender, Payer: sender, Recipient: destination.chains[0], Data: p.data,
 			Sequence: protocol.Sequence(len(p.sent[destination.id]) + 1), Amount: protocol.Amount(p.random.Uint32()),
 		}}
 		p.pending, p.sent[destination.id] = append(p.pending, message), append(p.sent[destination.id], message)

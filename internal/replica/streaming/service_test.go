@@ -76,6 +76,28 @@ func TestABacklogFillsEveryBatchAndBlamesNobody(t *testing.T) {
 	require.Zero(t, source.nodes[3].service.Status().OldestUndelivered)
 }
 
+func TestEachBatchMakesRoomForMoreOfAFullWindow(t *testing.T) {
+	c := newCluster(t, 1)
+	c.partitions[0].data = make([]byte, protocol.MaxEventBytes)
+	c.partitions[0].pay(c.partitions[1], 10*batchLimit)
+	c.requireSettled(14 * batchInterval)
+}
+
+func TestOnlyTheOwnValidatorIsTrustedWithoutVotes(t *testing.T) {
+	c := newCluster(t, 1)
+	c.scheduler.RunFor(time.Second)
+	provider, leader := c.partitions[0].nodes[0], c.partitions[1].nodes[1]
+	forged := *provider.tip
+	forged.Header.Height++
+	payload := provider.streams.BuildDelivery(&forged, &v4.Congestion{}, leader.id, &stream.Request{}).AppendTo([]byte{byte(kindDelivery)})
+	leader.service.HandleUnreachableProvider(provider.id)
+	for _, member := range []int{0, 2, 3} {
+		err := leader.service.HandleMessage(c.getKey(member), payload)
+		require.Equal(t, c.getKey(member) == leader.service.subscriber.subscriptions[provider.id].substitute.key, err != nil)
+	}
+	require.False(t, leader.verifier.IsCertified(forged.Header.ComputeHash()))
+}
+
 func TestAnotherMemberSubstitutesForTheLeadersProvider(t *testing.T) {
 	for name, test := range map[string]struct {
 		injectFault func(provider, leader *testNode)
@@ -192,7 +214,16 @@ func takeInRotation(t *testing.T, recipient protocol.ChainID, maxCount int) func
 
 func TestVotersDoNotSuspectACorrectLeader(t *testing.T) {
 	for name, injectFault := range map[string]func(source, destination *partition){
-		"lagging voter": func(_, destination *partition) { destination.nodes[3].delay = 7 * time.Second },
+		"lagging voter": func(source, destination *partition) {
+			destination.nodes[3].delay = 7 * time.Second
+			// Without acks, the voter's provider can still deliver what the voter has yet to consume.
+			source.changeSelection = func(s *stream.Selection) { s.DropAck(destination.id) }
+		},
+		"full batches": func(source, destination *partition) {
+			destination.shouldPark = func(message *v4.Message) bool { return message.Sequence == 1 }
+			source.pay(destination, 150*batchLimit)
+			source.scheduler.Schedule(150*batchInterval, func() { destination.isStopped = true })
+		},
 		"stopped recipient": func(_, destination *partition) {
 			destination.shouldPark, destination.isStopped = func(*v4.Message) bool { return true }, true
 		},
@@ -203,7 +234,9 @@ func TestVotersDoNotSuspectACorrectLeader(t *testing.T) {
 			destination.isHalted = true
 			source.scheduler.Schedule(time.Second, func() {
 				for _, n := range source.nodes {
-					n.rejoin(func(message v4.Message) bool { return message.Sequence != 500 || message.Recipient != destination.chains[0] })
+					n.rejoin(func(message v4.Message) bool {
+						return message.Sequence != 500 || message.Recipient != destination.chains[0]
+					})
 				}
 				destination.nodes[destination.leader].start()
 				destination.isHalted = false
@@ -223,7 +256,7 @@ func TestVotersDoNotSuspectACorrectLeader(t *testing.T) {
 			injectFault(c.partitions[0], c.partitions[1])
 			c.partitions[0].pay(c.partitions[1], 1000)
 			c.runPayments(15*time.Second, func() {})
-			c.requireNoSuspicion()
+			require.Zero(t, c.partitions[1].countSuspecting())
 		})
 	}
 }

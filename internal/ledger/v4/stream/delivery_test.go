@@ -329,6 +329,48 @@ func TestBothEndsFindTheRollbackOfADestination(t *testing.T) {
 	requireMismatch(t, source.receive(rolledBack), source, destination)
 }
 
+func TestALagWithinOneMillisecondIsNoMismatch(t *testing.T) {
+	n := newNetwork(t, 2)
+	source, destination := n.nodes[0], n.nodes[1]
+	source.pay(destination, 90)
+	lagging := source.restore(keepAll)
+	n.now--
+	source.pay(destination, 10)
+	n.now--
+	destination.consume(source, 100)
+	require.Equal(t, lagging.tip.Header.Timestamp, destination.tip.Header.Timestamp)
+	require.NoError(t, lagging.receive(destination))
+	require.NoError(t, destination.receive(lagging))
+}
+
+// The source is rolled back before the destination has consumed what it has received, so no prefixes conflict.
+func TestAReceiverNeverJoinsTwoHistoriesOfASource(t *testing.T) {
+	for _, isConsumedFirst := range []bool{false, true} {
+		n := newNetwork(t, 2)
+		lost, destination := n.nodes[0], n.nodes[1]
+		source, otherLeader := lost.restore(keepAll), destination.restore(keepAll)
+		lost.pay(destination, 10)
+		require.NoError(t, destination.receive(lost))
+		source.pay(destination, 20)
+		if isConsumedFirst {
+			require.NoError(t, otherLeader.receive(source))
+			destination.commit(otherLeader.selectInputs(4), nil)
+			require.Zero(t, destination.selectInputs(20).CountItems())
+		}
+		destination.consume(source, 20)
+		destination.consume(source, 20)
+		require.Equal(t, source.sent[1], destination.consumed[0])
+	}
+}
+
+func TestAHeaderOfAnEarlierVersionProvesNothing(t *testing.T) {
+	first, second := newExchange(t)
+	header := first.tip.Header
+	header.ProtocolVersion, header.CongestionHash = protocol.Version3, v4.Hash{}
+	first.tip, first.congestion = first.committee.CertifyHeader(header, protocol.PhaseCommit), v4.Congestion{}
+	requireInvalidProof(t, second.receive(first))
+}
+
 func FuzzDelivery(f *testing.F) {
 	first, second := newExchange(f)
 	protocoltest.FuzzDecoder(f, first.provide(second, Request{Start: 3, MaxBytes: 100}))
