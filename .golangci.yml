@@ -144,6 +144,19 @@ linters:
             - github.com/corvane-pay/cairn/internal/storage$
           deny:
             - *other-packages
+        streaming:
+          files: ["**/internal/replica/streaming/*.go", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/corvane-pay/cairn/internal/engine$
+            - github.com/corvane-pay/cairn/internal/ledger/v4/inbox$
+            - github.com/corvane-pay/cairn/internal/ledger/v4/stream$
+            - github.com/corvane-pay/cairn/internal/node/eventloop$
+            - github.com/corvane-pay/cairn/internal/protocol
+            - github.com/corvane-pay/cairn/internal/replica/sources$
+            - github.com/corvane-pay/cairn/internal/ring$
+          deny:
+            - *other-packages
         engines:
           files: ["**/internal/{engine/v3,engine/versions}/*.go", "!$test"]
           list-mode: lax
@@ -345,6 +358,7 @@ linters:
             - "!**/internal/{clientlib/apitls,lab/fault,lab/loadhistory,node/access,node/admin,node/budget,node/config,node/health,node/resources,node/trace,ops/netdir,ops/table}/*.go"
             - "!**/internal/{ledger/genesis,node/peer,storage,storage/history,storage/historystore}/*.go"
             - "!**/internal/{ledger,replica/delivery,replica/sources,replica/statesync}/*.go"
+            - "!**/internal/replica/streaming/*.go"
             - "!**/internal/{engine/v3,engine/versions}/*.go"
             - "!**/internal/{replica,replica/batchlog,replica/catchup,replica/mempool,replica/proposer}/*.go"
             - "!**/internal/{clientlib/apiconv,clientlib/nodepool,clientlib/receipt}/*.go"
