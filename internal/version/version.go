@@ -4,17 +4,26 @@ package version
 
 import "runtime/debug"
 
+// development is the version of this source until it is released. A build without
+// version control information, as from an archive or with -buildvcs=false, has no other.
+const development = "v0.4.0-dev"
+
 // release is set by the linker in release builds.
 var release string
 
-// Get returns the release name or, in other builds, the module version that the
-// Go toolchain recorded.
+// Get returns the release name or, in other builds, the version and commit that the Go toolchain recorded.
 func Get() string {
 	if release != "" {
 		return release
 	}
-	if build, ok := debug.ReadBuildInfo(); ok && build.Main.Version != "" {
-		return build.Main.Version
+	build, _ := debug.ReadBuildInfo()
+	return describeBuild(build)
+}
+
+// describeBuild accepts a nil build. The toolchain's version is a tag, or ends with the commit.
+func describeBuild(build *debug.BuildInfo) string {
+	if build == nil || build.Main.Version == "" || build.Main.Version == "(devel)" {
+		return development
 	}
-	return "(devel)"
+	return build.Main.Version
 }

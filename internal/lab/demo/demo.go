@@ -72,15 +72,15 @@ type scenario struct {
 }
 
 // Run starts a network in the empty directory at path, runs the scenario and
-// stops the network. It describes each step on progress.
-func Run(ctx context.Context, path string, launcher localnet.Launcher, progress io.Writer) (result Result, err error) {
+// stops the network. It describes each step on progress. firstPort is that of localnet.Options.
+func Run(ctx context.Context, path string, launcher localnet.Launcher, firstPort int, progress io.Writer) (result Result, err error) {
 	spec := testnet.DefaultSpec()
 	spec.Seed, spec.Validators, spec.Chains, spec.InitialBalance, spec.StateBytes = rand.Uint64(), ValidatorCount, chainCount, initialBalance, stateBytes
 	spec.SavepointInterval, spec.Archives = time.Second, 1
 	s := &scenario{random: rand.New(rand.NewPCG(spec.Seed, 0)), progress: progress, result: Result{Seed: spec.Seed}}
 
 	s.printStep("Starting %d validators and an archive with %d chains", ValidatorCount, chainCount)
-	if s.network, err = localnet.Launch(ctx, path, localnet.Options{Spec: spec, Launcher: launcher}); err != nil {
+	if s.network, err = localnet.Launch(ctx, path, localnet.Options{Spec: spec, Launcher: launcher, FirstPort: firstPort}); err != nil {
 		return result, err
 	}
 	defer func() { err = errors.Join(err, s.network.Close()) }()

@@ -50,6 +50,8 @@ type Options struct {
 	// CoresPerNode is each node's GOMAXPROCS. The default is twice an equal
 	// share of the machine.
 	CoresPerNode int
+	// FirstPort, unless it is 0, is the first of the consecutive ports on 127.0.0.1. Nodes that are added later take free ones.
+	FirstPort int
 }
 
 // Network controls the processes of one network directory. It is safe for concurrent use.
@@ -100,7 +102,7 @@ func writeNetwork(directory string, options Options) error {
 	if err := historystore.CreateTestDirectories(options.Spec.Config.History.StoreURLs...); err != nil {
 		return err
 	}
-	addresses, err := ReserveAddresses(directory, options.Spec.CountNodes())
+	addresses, err := selectAddresses(directory, options.FirstPort, options.Spec.CountNodes())
 	if err != nil {
 		return err
 	}
@@ -120,14 +122,23 @@ func writeNetwork(directory string, options Options) error {
 // network chooses them while directory, which must be absolute, exists.
 func ReserveAddresses(directory string, nodeCount int) ([]testnet.Addresses, error) {
 	reserved, err := reservePorts(directory, selectHost(ephemeralRangePath), nodeCount*portsPerNode)
-	if err != nil {
-		return nil, err
+	return groupAddresses(reserved), err
+}
+
+// selectAddresses is ReserveAddresses if firstPort is 0.
+func selectAddresses(directory string, firstPort, nodeCount int) ([]testnet.Addresses, error) {
+	if firstPort == 0 {
+		return ReserveAddresses(directory, nodeCount)
 	}
-	addresses := make([]testnet.Addresses, 0, nodeCount)
-	for node := range slices.Chunk(reserved, portsPerNode) {
+	listed, err := listConsecutivePorts(firstPort, nodeCount*portsPerNode)
+	return groupAddresses(listed), err
+}
+
+func groupAddresses(listed []string) (addresses []testnet.Addresses) {
+	for node := range slices.Chunk(listed, portsPerNode) {
 		addresses = append(addresses, testnet.Addresses{Peer: node[0], API: node[1], Admin: node[2]})
 	}
-	return addresses, nil
+	return addresses
 }
 
 // Open returns the network that Create wrote to directory.

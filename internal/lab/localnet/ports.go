@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -78,6 +79,21 @@ func reservePorts(directory, host string, count int) ([]string, error) {
 	}
 	return nil, fmt.Errorf("found %d free ports from %d to %d, expected %d: stop other local networks",
 		len(addresses), firstPort, portLimit-1, count)
+}
+
+// listConsecutivePorts returns count addresses of 127.0.0.1 from port first, if all are free. It reserves none.
+func listConsecutivePorts(first, count int) ([]string, error) {
+	if limit := math.MaxUint16 - count + 1; first < 1 || first > limit {
+		return nil, fmt.Errorf("first port is %d, expected 1 to %d for %d ports", first, limit, count)
+	}
+	addresses := make([]string, count)
+	for index := range addresses {
+		addresses[index] = net.JoinHostPort("127.0.0.1", strconv.Itoa(first+index))
+		if !isAddressFree(addresses[index]) {
+			return nil, fmt.Errorf("cannot listen on %s, and the network needs ports %d to %d", addresses[index], first, first+count-1)
+		}
+	}
+	return addresses, nil
 }
 
 // releasePorts ends the reservations of the network in directory.

@@ -1,13 +1,17 @@
 package localnet
 
 import (
+	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/lab/testnet"
 )
 
 func TestReservedPortsAreDistinctAlthoughUnused(t *testing.T) {
@@ -55,4 +59,29 @@ func TestOutgoingConnectionCannotOccupyAnAddressInTheEphemeralRange(t *testing.T
 	_, sourcePort, err := net.SplitHostPort(connection.LocalAddr().String())
 	require.NoError(t, err)
 	require.True(t, isAddressFree(net.JoinHostPort(host, sourcePort)))
+}
+
+func TestFirstPortFixesEveryAddress(t *testing.T) {
+	reserved, err := ReserveAddresses(t.TempDir(), 1) // The rest of its block is reserved too.
+	require.NoError(t, err)
+	first := int(netip.MustParseAddrPort(reserved[0].Peer).Port())
+	options := Options{Spec: testnet.DefaultSpec(), FirstPort: first}
+	options.Spec.Validators = 2
+	options.Spec.NodesPerValidator = 1
+	options.Spec.Archives = 0
+	network, err := Create(t.TempDir(), options)
+	require.NoError(t, err)
+	formatAddress := func(offset int) string { return fmt.Sprint("127.0.0.1:", first+offset) }
+	require.Equal(t, formatAddress(0), network.ListNodes()[0].Addresses.Peer)
+	require.Equal(t, testnet.Addresses{Peer: formatAddress(3), API: formatAddress(4), Admin: formatAddress(5)}, network.ListNodes()[1].Addresses)
+
+	listener, err := net.Listen("tcp", formatAddress(4))
+	require.NoError(t, err)
+	defer listener.Close()
+	_, err = Create(t.TempDir(), options)
+	require.ErrorContains(t, err, "cannot listen on "+formatAddress(4))
+	for _, options.FirstPort = range []int{-1, 65531} {
+		_, err = Create(t.TempDir(), options)
+		require.ErrorContains(t, err, "expected 1 to 65530")
+	}
 }

@@ -21,6 +21,8 @@ func newDemoCommand() *cobra.Command {
 	}
 	addJSONFlag(command)
 	timeout := command.Flags().Duration("timeout", 5*time.Minute, "limit on the whole run")
+	var firstPort int
+	addFirstPortFlag(command, &firstPort)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
 		defer cancel()
@@ -28,7 +30,7 @@ func newDemoCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		result, err := demo.Run(ctx, directory, localnet.Launcher{}, command.ErrOrStderr())
+		result, err := demo.Run(ctx, directory, localnet.Launcher{}, firstPort, command.ErrOrStderr())
 		if err != nil {
 			return fmt.Errorf("%w; the nodes' logs are in %s", err, directory)
 		}

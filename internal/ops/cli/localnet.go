@@ -29,6 +29,7 @@ func newLocalnetUpCommand() *cobra.Command {
 	buildSpec := addSpecFlags(command, testnet.DefaultSpec())
 	options := localnet.Options{Launcher: localnet.Launcher{Detach: true}}
 	command.Flags().IntVar(&options.CoresPerNode, "cores-per-node", 0, "GOMAXPROCS of each node (default twice an equal share)")
+	addFirstPortFlag(command, &options.FirstPort)
 	applyTimeout := addLocalnetTimeoutFlag(command)
 	addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
@@ -46,6 +47,10 @@ func newLocalnetUpCommand() *cobra.Command {
 		return printLocalNodes(command, network.ListNodes())
 	}
 	return command
+}
+
+func addFirstPortFlag(command *cobra.Command, firstPort *int) {
+	command.Flags().IntVar(firstPort, "first-port", 0, "use consecutive ports of 127.0.0.1 from this `port`, three for each node (default: any free ones)")
 }
 
 func newLocalnetWaitCommand() *cobra.Command {
