@@ -120,6 +120,15 @@ def submit_operation(node, operation):
     sys.exit(unknown_outcome_message)
 
 
+def format_result(operation, result):
+    """Return the status, and that of each leg after a partial refund: paying all legs again would pay the credited ones twice."""
+    lines = [f"{operation['id']} {result['status']} {result['declineReason'] or result.get('error', '')}"]
+    if result["status"] == "STATUS_PARTIALLY_REFUNDED":
+        for leg, credit in zip(operation["legs"], result["credits"]):
+            lines.append(f"  {leg['amount']} to chain {leg['recipient']}: {credit['status']}")
+    return "\n".join(lines)
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--url", required=True, help="a node's API address, as https://host:port, or http:// on loopback")
@@ -149,10 +158,7 @@ def main():
         sys.exit(f"{arguments.url}: {error}")
     operation["signature"] = sign_transfer(operation, network_id, arguments.key_file.read_text().strip())
     result = submit_operation(node, operation)
-    print(operation["id"], result["status"], result["declineReason"] or result.get("error", ""))
-    if result["status"] == "STATUS_PARTIALLY_REFUNDED":  # Paying the whole transfer again would pay its credited legs twice.
-        for leg, credit in zip(operation["legs"], result["credits"], strict=True):
-            print(f"  {leg['amount']} to chain {leg['recipient']}: {credit['status']}")
+    print(format_result(operation, result))
     sys.exit(result["status"] != "STATUS_CREDITED")
 
 

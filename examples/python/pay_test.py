@@ -65,5 +65,14 @@ class SubmitOperationTest(unittest.TestCase):
         self.assertIn("--id ID", str(print_mock.call_args))
 
 
+class FormatResultTest(unittest.TestCase):
+    def test_partial_refund_lists_each_leg(self):
+        operation = {"id": "ID", "legs": [{"recipient": "999", "amount": "970"}, {"recipient": "2", "amount": "30"}]}
+        credits = [{"status": "STATUS_REFUNDED"}, {"status": "STATUS_CREDITED"}]
+        result = {"status": "STATUS_PARTIALLY_REFUNDED", "declineReason": "", "credits": credits}
+        expected = ["  970 to chain 999: STATUS_REFUNDED", "  30 to chain 2: STATUS_CREDITED"]
+        self.assertEqual(pay.format_result(operation, result).splitlines()[1:], expected)
+
+
 if __name__ == "__main__":
     unittest.main()
