@@ -219,6 +219,26 @@ func BenchmarkSavepoints(b *testing.B) {
 	})
 }
 
+// BenchmarkLargeRecord saves and loads one chain with 2 million unfinished messages.
+func BenchmarkLargeRecord(b *testing.B) {
+	const messageCount = 2_000_000
+	w := &workload{B: b, phaseTimes: map[string]time.Duration{}}
+	snapshot := piecestest.DrawAccount(rand.New(rand.NewPCG(1, 0)), 1, messageCount)
+	leaf := piecestest.ComputeLeaf(snapshot)
+	w.tree = *manifest.Build([]manifest.Leaf{leaf})
+	store, changes := w.openStore(), new(Changes)
+	w.measurePhase("add", func() error {
+		changes.AddSnapshot(snapshot, leaf.Hash)
+		return nil
+	})
+	w.measurePhase("save", func() error { return store.Save(w.describeSavepoint(0), changes) })
+	loadedCount := 0
+	loader := pieces.NewLoader(store.FindLatest().Outline, func(_ rows.Slot, loaded *v4.Snapshot) { loadedCount = len(loaded.Unfinished) })
+	w.measurePhase("start", func() error { return leaseLatest(store).LoadPiece(loader, 0) })
+	require.Equal(b, messageCount, loadedCount)
+	w.reportPhases("message", messageCount, "add", "save", "start")
+}
+
 // BenchmarkPebble keeps the same entries in ingested tables of the checkpoint store, without leases.
 func BenchmarkPebble(b *testing.B) {
 	runAtBothScales(b, func(w *workload) {

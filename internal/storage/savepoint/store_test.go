@@ -235,3 +235,22 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 	description.ManifestRoot.Count += manifest.MaxPieceChains
 	require.ErrorContains(t, store.Save(description, new(Changes)), "invalid Merkle proof")
 }
+
+func TestPieceThatLacksAChainIsNotServed(t *testing.T) {
+	p := newPartition(1, 100)
+	store := openStore(t, vfs.NewMem())
+	p.addCheckpoint(piecestest.DrawAccount(p.random, 200, 0), false)
+	p.changes = new(Changes)
+	require.NoError(t, p.saveCheckpoints(store, 50))
+	_, err := leaseLatest(store).ReadPiece(nil, 0, nil)
+	require.ErrorIs(t, err, storage.ErrCorrupt)
+}
+
+func TestEntriesLeavesAndIndexOfASmallTableShareNoSector(t *testing.T) {
+	p := newPartition(1, 100)
+	store := openStore(t, vfs.NewMem())
+	require.NoError(t, p.saveCheckpoints(store, 2))
+	written := store.chainTables[0]
+	offsets := []uint64{written.blocks[0].entries.offset, written.blocks[0].leaves.offset, written.index.offset}
+	require.Equal(t, []uint64{0, sectorBytes, 2 * sectorBytes}, offsets)
+}

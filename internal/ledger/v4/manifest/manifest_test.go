@@ -177,6 +177,17 @@ func TestReusedUpdateDoesNotAllocate(t *testing.T) {
 	}))
 }
 
+func TestInsertionsReuseTheMemoryOfReplacedBuckets(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	var tree Tree
+	var update Update
+	for range 20_000 {
+		update.Compute(&tree, []Leaf{{Chain: protocol.ChainID(random.Uint64())}})
+		tree.Commit(&update)
+	}
+	require.Less(t, uint64(tree.nodes.leafCount), 2*tree.Root().Count)
+}
+
 func TestLoaderRebuildsTheTreeFromConcurrentPieces(t *testing.T) {
 	for _, drawCount := range []int{0, 5, 100, 8 * MaxPieceChains} {
 		random := rand.New(rand.NewPCG(uint64(drawCount), 0))

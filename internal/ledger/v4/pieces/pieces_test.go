@@ -14,6 +14,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/ledger/v4/pieces"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/pieces/piecestest"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 )
 
@@ -144,6 +145,25 @@ func TestMisplacedOrAlteredPartIsRejected(t *testing.T) {
 		require.NoError(t, loader.AddPart(1, index, parts[index], nil))
 	}
 	requireLoaded(t, loader, model, 2)
+}
+
+// A record has one valid form. A short one that claimed to have parts would match its leaf and never complete.
+func TestRecordInTheFormForAnotherLengthIsRejected(t *testing.T) {
+	encodeEntry := func(kind pieces.Kind, payload []byte) []byte {
+		return append(codec.AppendUvarint(nil, uint64(len(payload))<<2|uint64(kind)), payload...)
+	}
+	random := rand.New(rand.NewPCG(1, 0))
+	short := piecestest.DrawAccount(random, 1, v4.UnfinishedChunkMessages)
+	long := piecestest.DrawAccount(random, 1, v4.UnfinishedChunkMessages+1)
+	shortRecord, longRecord := v4.ComputeUnfinishedRef(short.Unfinished), v4.ComputeUnfinishedRef(long.Unfinished)
+	for _, data := range [][]byte{
+		encodeEntry(pieces.KindParted, shortRecord.AppendTo(codec.Encode(&v4.Snapshot{Row: short.Row}))),
+		encodeEntry(pieces.KindParted, longRecord.AppendTo(codec.Encode(long))),
+		encodeEntry(pieces.KindWhole, codec.Encode(long)),
+	} {
+		_, err := pieces.ComputeLeaves(data)
+		require.ErrorContains(t, err, "it includes")
+	}
 }
 
 type failingSink struct{ pieces.Sink }
