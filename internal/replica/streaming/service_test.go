@@ -41,11 +41,11 @@ func TestDeliverySurvivesLossRestartsAndLeaderChanges(t *testing.T) {
 		c.shouldDrop = func(_, _ *testNode, _ []byte) bool { return c.random.IntN(5) == 0 }
 		c.scheduler.RunFor(batchInterval)
 		c.runPayments(10*time.Second, func() {
-			switch p := c.partitions[c.random.IntN(partitionCount)]; {
+			switch p, fault := c.partitions[c.random.IntN(partitionCount)], c.random.IntN(10); {
 			case len(p.pending) > 0:
-			case c.random.IntN(10) == 0:
+			case fault == 0:
 				p.setLeader(c.random.IntN(memberCount))
-			case c.random.IntN(10) == 0:
+			case fault == 1:
 				p.nodes[1+c.random.IntN(memberCount-1)].rejoin(func(v4.Message) bool { return c.random.IntN(8) > 0 })
 			}
 		})

@@ -90,11 +90,11 @@ func (q *queue) dropBefore(start uint64) {
 	if droppedBytes <= len(q.data)/2 {
 		return
 	}
-	destination, kept := q.data[:0], q.data[droppedBytes:]
+	kept := q.data[droppedBytes:]
 	if cap(q.data) > retainedQueueBytes && len(kept) < cap(q.data)/8 {
-		destination = nil
+		q.data = nil
 	}
-	q.data, q.dataOffset = append(destination, kept...), q.startOffset
+	q.data, q.dataOffset = append(q.data[:0], kept...), q.startOffset
 }
 
 // computeLeaves appends the leaves of the messages from the index start up to end.
