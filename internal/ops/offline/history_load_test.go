@@ -211,13 +211,13 @@ func TestKnownBugUnreadableLastSegmentBlocksAnArchivesStart(t *testing.T) {
 	}
 }
 
-// See journal/bug-unreadable-committee-change-hides-rollback.md.
-func TestKnownBugUnreadableCommitteeChangeHidesTheLaterBatchesOfAStore(t *testing.T) {
+// No verified evidence shows this loss. See journal/recovery-limits.md.
+func TestLimitUnreadableCommitteeChangeHidesTheLaterBatchesOfAStore(t *testing.T) {
 	a := createRolledBackArchive(t, [2]protocol.BatchHeight{6, 6}, 7)
 	a.startOutage(0, "epochs")
 	a.requireLoad(nil, 2)
 	for _, p := range a.loader.Partitions {
-		require.Nil(t, readStoredEnd(t, a.loader, p), "the bug is fixed: require a wait or a stored end")
+		require.Nil(t, readStoredEnd(t, a.loader, p))
 	}
 }
 
