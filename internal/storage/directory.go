@@ -96,6 +96,7 @@ func OpenDirectory(
 	}
 	d.Store = NewStore(engine, faults)
 	d.Store.IsLowOnSpace = d.IsLowOnSpace
+	d.Store.prepareSavepoints = d.prepareSavepoints
 	d.Store.declareExtents = sync.OnceValue(func() error { return d.writeIdentity(extentsLine) })
 	d.Store.PageCache, d.Store.writeBufferBytes = NewPageCache(options.PageCacheBytes), options.WriteBufferBytes
 	d.closers = append(d.closers, d.Store.PageCache, engine)

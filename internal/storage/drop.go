@@ -12,7 +12,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
-// DropPartition deletes the keys and the log of a partition that is not open, and
+// DropPartition deletes the keys, the savepoint files and the log of a partition that is not open, and
 // releases their disk space. The log goes last, so that an interrupted call leaves
 // the partition in ListPartitions, and no savepoint without its batches.
 func (d *Directory) DropPartition(partition protocol.PartitionID) error {
@@ -24,6 +24,9 @@ func (d *Directory) DropPartition(partition protocol.PartitionID) error {
 	err := store.pebble.deletePrefixes(prefixes)
 	if err == nil {
 		err = store.recoverExtents()
+	}
+	if err == nil {
+		err = d.files.RemoveAll(d.locateSavepoints(partition).Path)
 	}
 	if err == nil {
 		err = d.deleteLog(partition)

@@ -44,7 +44,9 @@ func (r *ReadOnlyDirectory) OpenStore() (*Store, error) {
 		return nil, err
 	}
 	d.closers = append(d.closers, engine)
-	return NewStore(engine, nil), nil
+	store := NewStore(engine, nil)
+	store.prepareSavepoints = func(partition protocol.PartitionID) (Files, error) { return d.locateSavepoints(partition), nil }
+	return store, nil
 }
 
 // OpenLog returns the batches that the log of partition has now. Append, Reset

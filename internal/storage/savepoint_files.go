@@ -14,23 +14,39 @@ const savepointsPrefix = "savepoints-"
 
 func isSavepointsName(name string) bool { return strings.HasPrefix(name, savepointsPrefix) }
 
-// Files is the files of one existing directory, which are named without a path.
+// Files is the files of one directory, which are named without a path.
 type Files struct {
 	FS   vfs.FS
 	Path string
 }
 
-// PrepareSavepoints creates the directory of the savepoint files of partition if it is missing, and returns it.
-func (d *Directory) PrepareSavepoints(partition protocol.PartitionID) (Files, error) {
-	path, err := d.preparePart(fmt.Sprint(savepointsPrefix, partition))
-	return Files{d.files, path}, err
+// PrepareSavepoints returns the directory of the partition's savepoint files, which a store that is open for
+// writing creates if it is missing. A store without a data directory keeps them in memory.
+func (p *PartitionStore) PrepareSavepoints() (Files, error) { return p.prepareSavepoints(p.partition) }
+
+func (d *Directory) locateSavepoints(partition protocol.PartitionID) Files {
+	return Files{d.files, d.files.PathJoin(d.path, fmt.Sprint(savepointsPrefix, partition))}
+}
+
+func (d *Directory) prepareSavepoints(partition protocol.PartitionID) (Files, error) {
+	files := d.locateSavepoints(partition)
+	_, err := d.preparePart(d.files.PathBase(files.Path))
+	return files, err
+}
+
+func newMemorySavepoints() func(protocol.PartitionID) (Files, error) {
+	memory := vfs.NewMem()
+	return func(partition protocol.PartitionID) (Files, error) {
+		files := Files{memory, fmt.Sprint(savepointsPrefix, partition)}
+		return files, memory.MkdirAll(files.Path, directoryMode)
+	}
 }
 
 // GetPath returns the path of the file name.
 func (f Files) GetPath(name string) string { return f.FS.PathJoin(f.Path, name) }
 
 // ListNames returns the names of all files, in any order.
-func (f Files) ListNames() ([]string, error) { return f.FS.List(f.Path) }
+func (f Files) ListNames() ([]string, error) { return listIfExists(f.FS, f.Path) }
 
 // ReadFile returns the content of a file.
 func (f Files) ReadFile(name string) ([]byte, error) { return readFile(f.FS, f.GetPath(name)) }

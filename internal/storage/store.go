@@ -25,6 +25,8 @@ type Store struct {
 	pebble *pebbleEngine
 	// declareExtents precedes the creation of each extent.
 	declareExtents func() error
+	// prepareSavepoints returns the directory of a partition's savepoint files.
+	prepareSavepoints func(protocol.PartitionID) (Files, error)
 	// partitions maps the ID of each open partition to its *PartitionStore.
 	partitions *sync.Map
 	damage     *extentDamage
@@ -35,6 +37,7 @@ type Store struct {
 func NewStore(engine Engine, faults *fault.Injector) *Store {
 	s := &Store{engine: engine, faults: faults, partitions: new(sync.Map), declareExtents: func() error { return nil }}
 	s.damage, s.IsLowOnSpace = new(extentDamage), func() bool { return false }
+	s.prepareSavepoints = newMemorySavepoints()
 	if e, isPebble := engine.(*pebbleEngine); isPebble {
 		s.pebble, s.writeBufferBytes = e, maxBufferedBytes
 	}

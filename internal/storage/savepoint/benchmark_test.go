@@ -119,7 +119,7 @@ func (w *workload) describeSavepoint(height int) Description {
 }
 
 func (w *workload) openStore() *Store {
-	store, err := Open(storage.Files{FS: vfs.Default, Path: w.TempDir()})
+	store, err := Open(storage.Files{FS: vfs.Default, Path: w.TempDir()}, nil)
 	require.NoError(w, err)
 	return store
 }

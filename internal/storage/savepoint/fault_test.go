@@ -113,7 +113,7 @@ func TestFailureOfEachCallLeavesACompleteSavepoint(t *testing.T) {
 				return []error{syscall.EIO, syscall.ENOSPC}[failingCall%2]
 			}
 			return nil
-		}))})
+		}))}, nil)
 		if err != nil {
 			callCount++
 			continue
@@ -310,14 +310,14 @@ func TestDamagedSegmentIsReportedUntilItsRepair(t *testing.T) {
 	require.NoError(t, store.Save(Description{}, changes))
 	written := store.FindLatest().segmentTables[0]
 	damageExtents(t, store, written, written.segments[2].data)
-	segments, err := leaseLatest(store).ReadSegments(0, 1<<30)
+	segments, err := leaseLatest(store).ReadSegments(0, 10)
 	require.NoError(t, err)
 	require.Equal(t, expected[:2], segments)
-	_, err = leaseLatest(store).ReadSegments(2, 1<<30)
+	_, err = leaseLatest(store).ReadSegments(2, 10)
 	require.ErrorIs(t, err, storage.ErrCorrupt)
 	repair.AddSegment(2, expected[2])
 	require.NoError(t, store.Save(Description{}, repair))
-	segments, err = leaseLatest(openStore(t, store.files.FS)).ReadSegments(2, 1<<30)
+	segments, err = leaseLatest(openStore(t, store.files.FS)).ReadSegments(2, 10)
 	require.NoError(t, err)
 	require.Equal(t, expected[2:], segments)
 }
@@ -337,7 +337,7 @@ func TestDamagedSavepointFileIsSkippedAndAnUnknownFormatIsRefused(t *testing.T) 
 		content = content[:len(content)-crc32.Size]
 		return binary.BigEndian.AppendUint32(content, crc32.Checksum(content, castagnoli))
 	})
-	_, err := Open(store.files)
+	_, err := Open(store.files, nil)
 	require.ErrorIs(t, err, storage.ErrIncompatible)
 }
 

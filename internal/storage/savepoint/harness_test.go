@@ -101,7 +101,7 @@ func (p *partition) saveCheckpoints(store *Store, count int) error {
 }
 
 func openStore(t testing.TB, files vfs.FS) *Store {
-	store, err := Open(storage.Files{FS: files, Path: "/"})
+	store, err := Open(storage.Files{FS: files, Path: "/"}, nil)
 	require.NoError(t, err)
 	return store
 }
@@ -138,13 +138,13 @@ func (p *partition) requireVersion(t *testing.T, lease *Lease) {
 	}
 	next := expected.FirstSegment
 	for next < uint64(len(expected.segments)) {
-		segments, err := lease.ReadSegments(next, 5000)
+		segments, err := lease.ReadSegments(next, next+2)
 		require.NoError(t, err)
 		require.Equal(t, expected.segments[next:][:len(segments)], segments)
 		next += uint64(len(segments))
 	}
 	for _, absent := range []uint64{expected.FirstSegment - 1, next} {
-		_, err = lease.ReadSegments(absent, 1)
+		_, err = lease.ReadSegments(absent, absent+1)
 		require.ErrorIs(t, err, storage.ErrNotFound)
 	}
 }
@@ -173,7 +173,7 @@ func copySavepoint(source *Lease, destination *Store, segmentCount int) error {
 		}
 	}
 	for number := uint64(segmentCount); number > source.FirstSegment; number-- {
-		segments, _ := source.ReadSegments(number-1, 0)
+		segments, _ := source.ReadSegments(number-1, number)
 		err = errors.Join(err, restore.AddSegment(number-1, segments[0]))
 	}
 	if err != nil {

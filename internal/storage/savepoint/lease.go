@@ -208,9 +208,8 @@ func (l *Lease) ScrubPiece(index int) (damaged []manifest.Leaf, err error) {
 	return damaged, nil
 }
 
-// ReadSegments returns consecutive segments of the outcome log from first on: at least one, and no further one
-// once they have maxBytes. It can stop earlier.
-func (l *Lease) ReadSegments(first uint64, maxBytes int) ([][]byte, error) {
+// ReadSegments returns consecutive segments of the outcome log from first on and below end: at least one.
+func (l *Lease) ReadSegments(first, end uint64) ([][]byte, error) {
 	compareSegment := func(s segment, number uint64) int { return cmp.Compare(s.number, number) }
 	cause := storage.ErrNotFound
 	for _, t := range slices.Backward(l.segmentTables) {
@@ -218,7 +217,7 @@ func (l *Lease) ReadSegments(first uint64, maxBytes int) ([][]byte, error) {
 			continue
 		}
 		if index, found := slices.BinarySearchFunc(t.segments, first, compareSegment); found {
-			return l.readSegmentRun(t.number, t.segments[index:], maxBytes)
+			return l.readSegmentRun(t.number, t.segments[index:], end)
 		}
 		if len(t.lostRanges) > 0 {
 			cause = storage.ErrCorrupt
@@ -227,9 +226,9 @@ func (l *Lease) ReadSegments(first uint64, maxBytes int) ([][]byte, error) {
 	return nil, fmt.Errorf("%w: outcome segment %d", cause, first)
 }
 
-func (l *Lease) readSegmentRun(number fileNumber, segments []segment, maxBytes int) (result [][]byte, err error) {
+func (l *Lease) readSegmentRun(number fileNumber, segments []segment, end uint64) (result [][]byte, err error) {
 	count, totalBytes := 1, int(segments[0].data.length)
-	for count < len(segments) && totalBytes < maxBytes && segments[count].number == segments[count-1].number+1 {
+	for count < len(segments) && segments[count].number < end && segments[count].number == segments[count-1].number+1 {
 		totalBytes += int(segments[count].data.length)
 		count++
 	}

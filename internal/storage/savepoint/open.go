@@ -13,7 +13,10 @@ import (
 
 // Open returns the store in files. It writes and deletes nothing. It skips a savepoint whose own file is damaged,
 // and treats every chain of a table whose index is damaged as lost. Store.ListDamage reports both.
-func Open(files storage.Files) (*Store, error) {
+//
+// isCommitted, if not nil, is for an owner that commits each savepoint in a record of its own. The store ignores
+// the other savepoints, as if they had never been written.
+func Open(files storage.Files, isCommitted func(*Description) bool) (*Store, error) {
 	names, err := files.ListNames()
 	if err != nil {
 		return nil, fmt.Errorf("list savepoints: %w", err)
@@ -31,7 +34,7 @@ func Open(files storage.Files) (*Store, error) {
 	slices.Sort(numbers)
 	tables := map[fileNumber]*table{}
 	for _, number := range slices.Backward(numbers) {
-		if err := s.loadSavepoint(number, tables); errors.Is(err, storage.ErrCorrupt) {
+		if err := s.loadSavepoint(number, tables, isCommitted); errors.Is(err, storage.ErrCorrupt) {
 			s.damage = append(s.damage, err)
 		} else if err != nil {
 			return nil, err
@@ -52,7 +55,7 @@ func parseName(name string) (number fileNumber, isOwned bool) {
 }
 
 // loadSavepoint appends a savepoint to s.savepoints, which is newest first, unless a newer one supersedes it.
-func (s *Store) loadSavepoint(number fileNumber, tables map[fileNumber]*table) error {
+func (s *Store) loadSavepoint(number fileNumber, tables map[fileNumber]*table, isCommitted func(*Description) bool) error {
 	name := number.formatName(savepointSuffix)
 	loaded, references, err := s.readSavepointFile(name)
 	if errors.Is(err, storage.ErrCorrupt) {
@@ -60,6 +63,9 @@ func (s *Store) loadSavepoint(number fileNumber, tables map[fileNumber]*table) e
 	}
 	if err != nil {
 		return fmt.Errorf("read %s: %w", s.files.GetPath(name), err)
+	}
+	if isCommitted != nil && !isCommitted(&loaded.Description) {
+		return nil
 	}
 	if count := len(s.savepoints); count > 0 && s.savepoints[count-1].supersedes(loaded) {
 		return nil

@@ -78,6 +78,9 @@ func (r *Restore) findRun(chain protocol.ChainID) int {
 // AddChain implements pieces.Sink. It keeps the chain in memory until Finish, and does not block.
 func (r *Restore) AddChain(entry *pieces.Entry) { r.laterChains.AddChain(entry) }
 
+// OmitChain lists as unsaved a chain that only a peer can supply. It does not block.
+func (r *Restore) OmitChain(leaf manifest.Leaf) { r.laterChains.OmitChain(leaf, 0) }
+
 // AddSegment writes a segment of the outcome log. Segments can come in any order.
 func (r *Restore) AddSegment(number uint64, data []byte) error {
 	r.mutex.Lock()

@@ -143,9 +143,11 @@ func TestJoinerServesEachPieceAtOnceAndKeepsTheSavepoint(t *testing.T) {
 	directory, err := storage.OpenDirectory(vfs.Default, t.TempDir(), storage.Identity{}, storage.DefaultOptions(), nil, slog.Default())
 	require.NoError(t, err)
 	defer func() { require.NoError(t, directory.Close()) }()
-	files, err := directory.PrepareSavepoints(3)
+	partitionStore, err := directory.Store.OpenPartition(3)
 	require.NoError(t, err)
-	joiner, err := Open(files)
+	files, err := partitionStore.PrepareSavepoints()
+	require.NoError(t, err)
+	joiner, err := Open(files, nil)
 	require.NoError(t, err)
 
 	restore := joiner.StartRestore()
@@ -169,7 +171,7 @@ func TestJoinerServesEachPieceAtOnceAndKeepsTheSavepoint(t *testing.T) {
 	require.NoError(t, copySavepoint(lease, joiner, len(p.latest.segments)))
 	require.NoError(t, joiner.Prune(0))
 	require.FileExists(t, files.GetPath("LABEL"))
-	joiner, err = Open(files)
+	joiner, err = Open(files, nil)
 	require.NoError(t, err)
 	p.requireVersion(t, leaseLatest(joiner))
 }

@@ -1,0 +1,180 @@
+package durable
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/corvane-pay/cairn/internal/engine"
+	"github.com/corvane-pay/cairn/internal/ledger/v4/manifest"
+	"github.com/corvane-pay/cairn/internal/ledger/v4/outcomes"
+	"github.com/corvane-pay/cairn/internal/ledger/v4/partition"
+	"github.com/corvane-pay/cairn/internal/ledger/v4/pieces"
+	"github.com/corvane-pay/cairn/internal/ledger/v4/rows"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/merkle"
+	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
+	"github.com/corvane-pay/cairn/internal/storage"
+	"github.com/corvane-pay/cairn/internal/storage/savepoint"
+)
+
+// ErrMissingSnapshot is the cause with which a chain is unavailable if its savepoint lacks it.
+var ErrMissingSnapshot = errors.New("the savepoint has no complete and valid snapshot of it")
+
+// State is a verified savepoint in memory.
+type State struct {
+	Certificate *protocol.Certificate
+	// Restorer has its chains and outcomes, and awaits the tail.
+	Restorer *partition.Restorer
+	// Missing lists, in ascending order, the chains that Restorer has as unavailable with ErrMissingSnapshot.
+	Missing []manifest.Leaf
+	// Unsaved is those of Missing that the savepoint lists as such. The others are damaged.
+	Unsaved []savepoint.Unsaved
+	// RecordRoots has the stored root of each chain that has records, which is MapChange.Previous.
+	RecordRoots map[protocol.ChainID]merkle.Ref
+}
+
+// Loader builds a State from pieces, which come from the disk or from peers. It is safe for concurrent use.
+type Loader struct {
+	Chains   *pieces.Loader
+	Outcomes *outcomes.Loader
+	// OutcomePieces is the pieces that Outcomes expects.
+	OutcomePieces []outcomes.Piece
+
+	state State
+	// mutex guards state.RecordRoots and newRoots.
+	mutex    sync.Mutex
+	newRoots []MapRoot
+}
+
+// MapRoot is a subtree of a map.
+type MapRoot struct {
+	ID  MapID
+	Ref merkle.Ref
+}
+
+// NewLoader verifies record against certificate, and reads the pages of the inbox and of the refunds.
+// The error is that of partition.NewRestorer.
+func NewLoader(config partition.Config, certificate *protocol.Certificate, outline *manifest.Outline, record []byte) (*Loader, error) {
+	restorer, err := partition.NewRestorer(config, &certificate.Header, record)
+	if err != nil {
+		return nil, err
+	}
+	l := &Loader{Outcomes: restorer.Outcomes(), OutcomePieces: outcomes.ListPieces(new(restorer.State().Outcomes))}
+	l.state = State{Certificate: certificate, Restorer: restorer, RecordRoots: map[protocol.ChainID]merkle.Ref{}}
+	l.Chains = pieces.NewLoader(outline, l.visitChain)
+	return l, nil
+}
+
+func (l *Loader) visitChain(_ rows.Slot, snapshot *v4.Snapshot) {
+	l.state.Restorer.AddSnapshot(snapshot)
+	if snapshot.Extension == nil || snapshot.Extension.Records.IsZero() {
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.state.RecordRoots[snapshot.Chain] = snapshot.Extension.Records
+	l.newRoots = append(l.newRoots, MapRoot{RecordsOf(snapshot.Chain), snapshot.Extension.Records})
+}
+
+// TakeRoots returns the records of the chains that were loaded since its previous call.
+func (l *Loader) TakeRoots() (roots []MapRoot) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	roots, l.newRoots = l.newRoots, nil
+	return roots
+}
+
+// Finish returns the state, without State.Unsaved. The chains in incomplete lack pages, and count as missing.
+// No other call may overlap or follow it.
+func (l *Loader) Finish(incomplete []protocol.ChainID) (*State, error) {
+	loaded, err := l.Chains.Finish()
+	if err != nil {
+		return nil, err
+	}
+	causes := map[protocol.ChainID]error{}
+	for _, missing := range loaded.Missing {
+		causes[missing.Chain] = ErrMissingSnapshot
+	}
+	for _, id := range incomplete {
+		causes[id] = ErrMissingSnapshot
+		delete(l.state.RecordRoots, id)
+	}
+	for _, id := range slices.Sorted(maps.Keys(causes)) {
+		hash, _ := loaded.Tree.Get(id)
+		l.state.Missing = append(l.state.Missing, manifest.Leaf{Chain: id, Hash: hash})
+	}
+	if err := l.state.Restorer.SetChains(loaded.Tree, loaded.Table, causes); err != nil {
+		return nil, err
+	}
+	return new(l.state), nil
+}
+
+// LoadLatest verifies and loads the latest savepoint, which must exist. config.Pages is normally s. runParallel is
+// that of an event loop. Damage that is not limited to single chains gives an error that wraps engine.ErrCorruptSavepoint.
+func (s *Store) LoadLatest(config partition.Config, runParallel func(count int, work func(index int))) (*State, error) {
+	savepoints := s.Pages.ListSavepoints()
+	certificate := savepoints[len(savepoints)-1].Certificate
+	state, err := s.loadSavepoint(config, certificate, runParallel)
+	if err == nil {
+		return state, nil
+	}
+	err = fmt.Errorf("load the savepoint at batch %d of partition %d: %w", certificate.Header.Height, config.Partition, err)
+	for _, damage := range []error{
+		storage.ErrCorrupt, storage.ErrNotFound, merkle.ErrInvalidPage, partition.ErrInvalidSnapshot, outcomes.ErrInvalidData,
+	} {
+		if errors.Is(err, damage) && s.Pages.Err() == nil {
+			return nil, fmt.Errorf("%w: %w", engine.ErrCorruptSavepoint, err)
+		}
+	}
+	return nil, err
+}
+
+func (s *Store) loadSavepoint(config partition.Config, certificate *protocol.Certificate, runParallel func(int, func(int))) (*State, error) {
+	lease := s.AcquireLease(&certificate.Header)
+	if lease == nil {
+		return nil, errors.Join(fmt.Errorf("its files are %w", storage.ErrNotFound), errors.Join(s.Rows.ListDamage()...))
+	}
+	defer lease.Release()
+	loader, err := NewLoader(config, certificate, lease.Outline, lease.Record)
+	if err != nil {
+		return nil, err
+	}
+	chainPieceCount := len(lease.Outline.Pieces)
+	errs := make([]error, chainPieceCount+len(loader.OutcomePieces))
+	runParallel(len(errs), func(index int) {
+		if index < chainPieceCount {
+			errs[index] = lease.LoadPiece(loader.Chains, index)
+			return
+		}
+		segments, err := ReadOutcomePiece(lease, loader.OutcomePieces[index-chainPieceCount])
+		if err == nil {
+			err = loader.Outcomes.AddPiece(index-chainPieceCount, segments)
+		}
+		errs[index] = err
+	})
+	if err := cmp.Or(errs...); err != nil {
+		return nil, err
+	}
+	state, err := loader.Finish(nil)
+	if err != nil {
+		return nil, err
+	}
+	state.Unsaved = lease.Unsaved
+	return state, nil
+}
+
+// ReadOutcomePiece returns the segments of piece.
+func ReadOutcomePiece(lease *savepoint.Lease, piece outcomes.Piece) (segments [][]byte, err error) {
+	for next := piece.Start; next < piece.End; next = piece.Start + uint64(len(segments)) {
+		run, err := lease.ReadSegments(next, piece.End)
+		if err != nil {
+			return nil, err
+		}
+		segments = append(segments, run...)
+	}
+	return segments, nil
+}

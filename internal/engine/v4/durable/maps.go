@@ -1,0 +1,156 @@
+package durable
+
+import (
+	"fmt"
+
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/ledger/v4/inbox"
+	"github.com/corvane-pay/cairn/internal/ledger/v4/stream"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/protocol/merkle"
+	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
+	"github.com/corvane-pay/cairn/internal/storage"
+)
+
+// The maps of a partition take the kinds that follow those of a chain, and are stored under the admin chain's ID.
+const (
+	kindInbox chain.MapKind = chain.MapKindCount + iota
+	kindRefunds
+)
+
+// MapID names a map whose pages are stored. Records have the keys of versions 1 to 3, and so has their root page.
+type MapID struct {
+	chain protocol.ChainID
+	kind  chain.MapKind
+}
+
+// The maps that belong to no chain.
+var (
+	Inbox   = MapID{protocol.AdminChain, kindInbox}
+	Refunds = MapID{protocol.AdminChain, kindRefunds}
+)
+
+// RecordsOf returns the ID of the records of a chain.
+func RecordsOf(id protocol.ChainID) MapID { return MapID{id, chain.MapRecords} }
+
+// FindChain returns the chain to which the map belongs, if any.
+func (m MapID) FindChain() (id protocol.ChainID, found bool) {
+	return m.chain, m.kind == chain.MapRecords
+}
+
+// Layout returns the layout of the map.
+func (m MapID) Layout() merkle.Layout {
+	switch m {
+	case Inbox:
+		return inbox.Layout
+	case Refunds:
+		return stream.RefundLayout
+	}
+	return v4.RecordsLayout
+}
+
+// String names the map.
+func (m MapID) String() string {
+	switch m {
+	case Inbox:
+		return "the inbox"
+	case Refunds:
+		return "the refunds"
+	}
+	return fmt.Sprintf("the records of chain %d", m.chain)
+}
+
+// AppendTo implements codec.Encoder.
+func (m *MapID) AppendTo(buffer []byte) []byte {
+	return codec.AppendUvarint(append(buffer, byte(m.kind)), m.chain)
+}
+
+// Decode reads a value written by AppendTo.
+func (m *MapID) Decode(reader *codec.Reader) {
+	m.kind = chain.MapKind(reader.ReadUint8())
+	m.chain = protocol.ChainID(reader.ReadUvarint())
+	if m.kind != chain.MapRecords && *m != Inbox && *m != Refunds {
+		reader.Failf("unknown map of kind %d and chain %d", m.kind, m.chain)
+	}
+}
+
+// LocatePage returns the key of a page of a map. It does not block.
+func (s *Store) LocatePage(id MapID, ref merkle.Ref) storage.Key {
+	return s.Pages.LocatePage(id.chain, id.kind, ref)
+}
+
+type pageSource struct {
+	store *Store
+	id    MapID
+}
+
+func (p pageSource) ReadPage(ref merkle.Ref) ([]byte, error) {
+	data, err := p.store.Pages.Read(p.store.LocatePage(p.id, ref))
+	if err != nil {
+		return nil, fmt.Errorf("read page %s of %s: %w", ref.Hash, p.id, err)
+	}
+	return data, nil
+}
+
+// OpenPages returns the source of the pages of a map. It does not block.
+func (s *Store) OpenPages(id MapID) merkle.PageSource { return pageSource{s, id} }
+
+// OpenRecordPages implements partition.Pages.
+func (s *Store) OpenRecordPages(id protocol.ChainID) merkle.PageSource {
+	return s.OpenPages(RecordsOf(id))
+}
+
+// OpenInboxPages implements partition.Pages.
+func (s *Store) OpenInboxPages() merkle.PageSource { return s.OpenPages(Inbox) }
+
+// OpenRefundPages implements partition.Pages.
+func (s *Store) OpenRefundPages() merkle.PageSource { return s.OpenPages(Refunds) }
+
+// MapChange is a new version of a map.
+type MapChange struct {
+	ID MapID
+	// Previous is the root of the version that was stored last, or zero.
+	Previous merkle.Ref
+	// Current must be hashed.
+	Current merkle.Map
+}
+
+// MapError reports a map whose stored pages are unreadable.
+type MapError struct {
+	ID  MapID
+	Err error
+}
+
+func (e *MapError) Error() string { return fmt.Sprintf("%s: %v", e.ID, e.Err) }
+
+func (e *MapError) Unwrap() error { return e.Err }
+
+// SaveMaps stores the new pages of changes, in order, and lists the pages that they replace as not needed by any
+// savepoint at or above height. They are visible on return, and durable with the next savepoint. It skips a change
+// that it cannot compare with its previous version, and returns those in unreadable. err is that of a write.
+func (s *Store) SaveMaps(height protocol.BatchHeight, changes []MapChange) (unreadable []MapError, err error) {
+	for _, change := range changes {
+		if change.Current.Root() == change.Previous {
+			continue
+		}
+		previous := merkle.OpenMap(change.ID.Layout(), change.Previous, s.OpenPages(change.ID))
+		addedPages, removedRefs, err := merkle.Diff(previous, change.Current)
+		if err != nil {
+			unreadable = append(unreadable, MapError{change.ID, err})
+			continue
+		}
+		added := make([]storage.Item, len(addedPages))
+		for index, page := range addedPages {
+			added[index] = storage.Item{Key: s.LocatePage(change.ID, page.Ref), Data: page.Data}
+		}
+		removed := make([]storage.Key, len(removedRefs))
+		for index, ref := range removedRefs {
+			removed[index] = s.LocatePage(change.ID, ref)
+		}
+		if err := s.Pages.SavePages(height, added, removed); err != nil {
+			return unreadable, err
+		}
+	}
+	return unreadable, nil
+}
