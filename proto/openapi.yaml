@@ -739,6 +739,7 @@ paths:
               schema:
                 $ref: '#/components/schemas/cairn.v1.WaitCreditsResponse'
   /cairn.v1.CairnService/WatchChain: {}
+  /cairn.v1.CairnService/WatchChains: {}
 components:
   schemas:
     cairn.v1.Ack:
@@ -1010,6 +1011,29 @@ components:
       title: Chain
       additionalProperties: false
       description: Chain is the current state of one chain.
+    cairn.v1.ChainCursor:
+      type: object
+      properties:
+        chain:
+          type:
+            - integer
+            - string
+          title: chain
+          format: int64
+        afterBatchHeight:
+          type:
+            - integer
+            - string
+          title: after_batch_height
+          format: int64
+        resumeToken:
+          type: string
+          title: resume_token
+      title: ChainCursor
+      additionalProperties: false
+      description: |-
+        ChainCursor is where WatchChains starts for one chain. The fields are as in
+         WatchChainRequest, and a token of either method is valid for both.
     cairn.v1.ChainKind:
       type: string
       title: ChainKind
@@ -3841,6 +3865,11 @@ components:
           description: |-
             The credits by time since the timestamp in their operation ID. The last
              bucket has no upper bound.
+        lateShare:
+          type: number
+          title: late_share
+          format: double
+          description: The part of the credits, from 0 to 1, that took more than 1 s in most of the last 8 seconds.
       title: TrafficStatus
       additionalProperties: false
       description: TrafficStatus counts the payments that a node has seen credited since it started.
@@ -3978,11 +4007,62 @@ components:
           type: string
           title: resume_token
           description: batch_height with its network and chain. Store this to resume.
+        chain:
+          type:
+            - integer
+            - string
+          title: chain
+          format: int64
       title: WatchChainResponse
       additionalProperties: false
       description: |-
         WatchChainResponse holds all of the chain's blocks in one batch. A response
          without blocks only advances the cursor; one is sent about every second.
+    cairn.v1.WatchChainsRequest:
+      type: object
+      properties:
+        partition:
+          type: integer
+          title: partition
+          description: The partition of every cursor's chain.
+        cursors:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.ChainCursor'
+          title: cursors
+          description: 1 to 10,000, each for another chain.
+        follow:
+          type: boolean
+          title: follow
+          description: Keeps the stream open for new blocks.
+        encoding:
+          title: encoding
+          $ref: '#/components/schemas/cairn.v1.Encoding'
+        routing:
+          title: routing
+          $ref: '#/components/schemas/cairn.v1.Routing'
+        minBatchHeight:
+          type:
+            - integer
+            - string
+          title: min_batch_height
+          format: int64
+          description: As in ReadOptions.
+      title: WatchChainsRequest
+      additionalProperties: false
+    cairn.v1.WatchChainsResponse:
+      type: object
+      properties:
+        updates:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.WatchChainResponse'
+          title: updates
+      title: WatchChainsResponse
+      additionalProperties: false
+      description: |-
+        WatchChainsResponse holds updates from one batch, each with blocks. An idle
+         stream gets a response without updates about every second.
     connect-protocol-version:
       type: number
       title: Connect-Protocol-Version

@@ -45,6 +45,7 @@ var expectedPermissions = map[protoreflect.Name]struct{ request, scopes string }
 	"GetBlock":            {`{"chain": 1}`, chainReaders},
 	"StreamBatches":       {`{}`, "read-all"},
 	"WatchChain":          {`{"chain": 1}`, chainReaders},
+	"WatchChains":         {`{"partition": 0, "cursors": [{"chain": 1}]}`, chainReaders},
 	"GetPayment":          {`{"sender": 1}`, chainReaders},
 	"FindBlock":           {`{"chain": 1, "sender": 2, "sequence": 1}`, chainReaders},
 	"StreamStatement":     {`{"chain": 1}`, chainReaders},

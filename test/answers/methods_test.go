@@ -129,6 +129,10 @@ func (n *testNetwork) listCalls(node localnet.Node, s *subject, routing cairnv1.
 		"WatchChain": func() error {
 			return drainStream(service.WatchChain(ctx, &cairnv1.WatchChainRequest{Chain: subjectChain, Routing: routing}))
 		},
+		"WatchChains": func() error {
+			request := &cairnv1.WatchChainsRequest{Cursors: []*cairnv1.ChainCursor{{Chain: 1}, {Chain: subjectChain}}, Routing: routing}
+			return drainStream(service.WatchChains(ctx, request))
+		},
 		"GetPayment": func() error {
 			return getError(service.GetPayment(ctx, &cairnv1.GetPaymentRequest{Sender: new(uint64(subjectChain)), Id: s.record.ID.String(), Routing: routing}))
 		},

@@ -17,6 +17,8 @@ const (
 	requestMemoryDivisor = 8
 	// memoryDivisor applies to each of: connections, calls, the two kinds of stream, and responses.
 	memoryDivisor = 16
+	// watchedBatchDivisor applies to the batches that watch streams share.
+	watchedBatchDivisor = 32
 	// minSlotCount keeps a node with little memory reachable for the other nodes.
 	minSlotCount = 256
 )
@@ -26,6 +28,8 @@ const (
 	connectionBytes = 64 << 10
 	callBytes       = 16 << 10
 	streamBytes     = 128 << 10
+	// historyStreamBytes is less, because such a stream has only one request message.
+	historyStreamBytes = 64 << 10
 )
 
 // budgets holds what the clients of a Server share.
@@ -33,6 +37,7 @@ type budgets struct {
 	maxConnections int64
 	// maxMessageBytes bounds a request message, and maxStreamItems the unanswered items of a SubmitStream.
 	maxMessageBytes, maxStreamItems int64
+	maxWatchedBatchBytes            int64
 
 	// refusals counts the calls that are being told that they were not admitted.
 	calls, submitStreams, historyStreams, refusals *budget.Budget
@@ -50,24 +55,26 @@ func newBudgets(limits Limits, isArchive bool) *budgets {
 	limits.MemoryBytes, limits.OpenFiles = cmp.Or(limits.MemoryBytes, math.MaxInt64), cmp.Or(limits.OpenFiles, math.MaxInt32)
 	countSlots := func(slotBytes int64) int64 { return max(limits.MemoryBytes/memoryDivisor/slotBytes, minSlotCount) }
 	maxConnections := min(limits.OpenFiles/openFileDivisor, countSlots(connectionBytes))
-	// Streams cannot occupy all connections, even if each has its own.
+	// Neither kind of stream can occupy all connections, even if each has its own.
 	maxStreams := min(maxConnections/2, countSlots(streamBytes))
+	maxHistoryStreams := min(maxConnections-maxConnections/8, countSlots(historyStreamBytes))
 	requestBytes := limits.MemoryBytes / requestMemoryDivisor
 	readSlotCount := runtime.GOMAXPROCS(0)
 	if !isArchive {
 		readSlotCount = max(readSlotCount/readSlotDivisor, 1)
 	}
 	return &budgets{
-		readSlots:        budget.NewTaskLimiter(readSlotCount),
-		laggingReadSlots: budget.NewTaskLimiter(1),
-		isArchiveLagging: func() bool { return false },
-		maxConnections:   maxConnections,
-		maxMessageBytes:  min(maxRequestBytes, max(requestBytes/decodedBytesPerByte, minRequestBytes)),
+		readSlots:            budget.NewTaskLimiter(readSlotCount),
+		laggingReadSlots:     budget.NewTaskLimiter(1),
+		isArchiveLagging:     func() bool { return false },
+		maxConnections:       maxConnections,
+		maxWatchedBatchBytes: limits.MemoryBytes / watchedBatchDivisor,
+		maxMessageBytes:      min(maxRequestBytes, max(requestBytes/decodedBytesPerByte, minRequestBytes)),
 		// A stream to a partition without a quorum leaves most of its client's share to other streams.
 		maxStreamItems: min(maxStreamItems, max(requestBytes/4/itemBytes, maxRequestItems)),
 		calls:          budget.New("calls", countSlots(callBytes)),
 		submitStreams:  budget.New("submit_streams", maxStreams),
-		historyStreams: budget.New("history_streams", maxStreams),
+		historyStreams: budget.New("history_streams", maxHistoryStreams),
 		refusals:       budget.New("refusals", countSlots(connectionBytes)),
 		requestBytes:   budget.New("request_bytes", requestBytes),
 		responseBytes:  budget.New("response_bytes", limits.MemoryBytes/memoryDivisor),

@@ -53,6 +53,9 @@ func (g *gate) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 		g.refuseCall(c, request, err)
 		return
 	}
+	if slots == g.budgets.historyStreams {
+		writer.Header().Set("X-Accel-Buffering", "no") // nginx otherwise holds messages until its buffer is full.
+	}
 	stopWatching := c.caller.WatchRevocation(c.abort)
 	defer stopWatching()
 	request = request.WithContext(context.WithValue(ctx, callKey{}, c))

@@ -84,14 +84,20 @@ func (f *readFixture) listWatchedBlocks(t *testing.T, request *cairnv1.WatchChai
 	ctx := context.WithValue(t.Context(), callKey{}, &call{budgets: server.budgets, writer: &responseWriter{releaseReadSlot: func() {}}})
 	scope := apiconv.NewChainScope(f.partition.network.ID, protocol.ChainID(request.Chain))
 	cursor := &streamCursor{scope: scope, height: &request.AfterBatchHeight, token: &request.ResumeToken}
-	err = f.partition.watchChain(ctx, request, cursor, func(response *cairnv1.WatchChainResponse) error {
-		if len(response.Blocks) > 0 {
-			timestamps = append(timestamps, response.TimestampMs)
-		} else if response.TimestampMs == 0 {
-			stepCount++
-		}
-		return nil
-	})
+	watch := &chainWatch{
+		cache: server.watchedBatches, cursors: map[protocol.ChainID]*streamCursor{protocol.ChainID(request.Chain): cursor},
+		follows: request.Follow, allowsStale: request.AllowStale && !request.Follow, fromMs: request.FromMs,
+		sendUpdates: func(updates []*cairnv1.WatchChainResponse) error {
+			if len(updates) > 0 {
+				timestamps = append(timestamps, updates[0].TimestampMs)
+			} else {
+				stepCount++
+			}
+			return nil
+		},
+		sendCursor: func(*cairnv1.WatchChainResponse) error { return nil },
+	}
+	err = watch.serveStream(ctx, f.partition)
 	return timestamps, stepCount, err
 }
 

@@ -22,7 +22,7 @@ const (
 	// An element is a nested message or an entry of a list.
 	elementBytes        = 100
 	minElementWireBytes = 2
-	// itemBytes covers a submission or a credit query with its result, and legBytes a leg with its lookups.
+	// itemBytes covers a submission or a credit query with its result, or a watched chain, and legBytes a leg with its lookups.
 	itemBytes = 512
 	legBytes  = 256
 	// responseBytesPerByte covers a response, its encoding, and the blocks that it refers to.
@@ -50,6 +50,8 @@ func estimateRequestBytes(request any, wireBytes int64) (int64, error) {
 		submissions, queryCount = request.Submissions, len(request.CreditQueries)
 	case *cairnv1.WaitCreditsRequest:
 		queryCount = len(request.Queries)
+	case *cairnv1.WatchChainsRequest:
+		queryCount = len(request.Cursors)
 	default:
 		return estimateDecodingBytes(wireBytes), nil
 	}

@@ -22,6 +22,7 @@ type partition struct {
 	validator string
 	replica   *replica.Replica
 	credits   *creditTracker
+	watches   *watchIndex
 	network   *protocol.Network
 	verifier  *protocol.Verifier
 	// loadEarlierVerifier, if set, returns the committees before the trust root.
@@ -64,7 +65,7 @@ func newPartition(id protocol.PartitionID, validator string, hosted *replica.Rep
 	interruption, interrupt := context.WithCancelCause(context.Background())
 	return &partition{
 		id: id, validator: validator, replica: hosted, network: verifier.Network(), verifier: verifier, credits: newCreditTracker(),
-		appliedAt: time.Now(), nextBatch: make(chan struct{}), interruption: interruption, interrupt: interrupt,
+		watches: newWatchIndex(), appliedAt: time.Now(), nextBatch: make(chan struct{}), interruption: interruption, interrupt: interrupt,
 	}
 }
 
@@ -78,6 +79,7 @@ func (p *partition) handleBatch(batch *engine.Batch) {
 	p.recent[header.Height%recentBatchCount] = batch
 	p.timestamps[header.Height%recentTimestampCount] = batchTimestamp{header.Height, header.Timestamp}
 	p.appliedAt = time.Now()
+	p.watches.addBatch(batch)
 	close(p.nextBatch)
 	p.nextBatch = make(chan struct{})
 }

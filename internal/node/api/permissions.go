@@ -22,6 +22,12 @@ func authorizeRequest(caller *access.Caller, request any) error {
 		return caller.RequireChains(request.(interface{ GetChain() uint64 }).GetChain())
 	case *cairnv1.GetChainsRequest:
 		return caller.RequireChains(request.Chains...)
+	case *cairnv1.WatchChainsRequest:
+		chains := make([]uint64, len(request.Cursors))
+		for index, cursor := range request.Cursors {
+			chains[index] = cursor.Chain
+		}
+		return caller.RequireChains(chains...)
 	case *cairnv1.GetChannelsRequest:
 		var chains []uint64
 		for _, query := range request.Queries {

@@ -18,6 +18,7 @@ import (
 // requiredFields maps each field that selects a chain or a partition to the field that makes it
 // required, or to "" if it always is. GetChains and GetChannels compare their partition with the chains.
 var requiredFields = map[protoreflect.FullName]protoreflect.Name{
+	"cairn.v1.ChainCursor.chain":                    "",
 	"cairn.v1.ChannelQuery.chain":                   "",
 	"cairn.v1.ChannelQuery.payer":                   "operation_id",
 	"cairn.v1.CheckpointChainRequest.chain":         "",
@@ -41,6 +42,7 @@ var requiredFields = map[protoreflect.FullName]protoreflect.Name{
 	"cairn.v1.StreamBatchesRequest.partition":       "",
 	"cairn.v1.StreamStatementRequest.chain":         "",
 	"cairn.v1.WatchChainRequest.chain":              "",
+	"cairn.v1.WatchChainsRequest.partition":         "",
 }
 
 // checkRequiredFields returns an error if data, the JSON from which message was parsed, omits one of requiredFields.

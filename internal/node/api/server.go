@@ -81,6 +81,7 @@ type Server struct {
 
 	batchSummaries summaryCache
 	origins        originCache
+	watchedBatches *blockCache
 
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -103,6 +104,7 @@ func NewServer(config Config) *Server {
 	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.surveys = make([]partitionSurveys, s.network.PartitionCount)
+	s.watchedBatches = newBlockCache(s.budgets.maxWatchedBatchBytes)
 	s.httpServer = s.newHTTPServer()
 	s.pool.SetNodes(config.ListNodes())
 	for id, hosted := range config.Replicas {
@@ -118,12 +120,18 @@ func NewServer(config Config) *Server {
 			p.credits.indexBatches(s.ctx)
 		})
 		s.tasks.Go(func() { p.credits.traceWaiters(s.ctx, creditLookup{s, p}) })
+		s.tasks.Go(func() { p.watches.dispatchBatches(s.ctx) })
 		s.tasks.Go(func() { p.monitorServing(s.ctx) })
 		if index := config.HistoryIndexes[p.id]; index != nil {
 			s.tasks.Go(func() { p.maintainIndex(s.ctx, index, config.Logger) })
 		}
 	}
 	s.tasks.Go(s.refreshNodes)
+	s.tasks.Go(func() {
+		for async.Sleep(s.ctx, idleWatchInterval) == nil {
+			s.watchedBatches.removeUnused(time.Now())
+		}
+	})
 	return s
 }
 

@@ -7,11 +7,12 @@
 package cairnv1
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -525,6 +526,7 @@ type WatchChainResponse struct {
 	Proofs [][]byte `protobuf:"bytes,4,rep,name=proofs,proto3" json:"proofs,omitempty"`
 	// batch_height with its network and chain. Store this to resume.
 	ResumeToken   string `protobuf:"bytes,5,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"`
+	Chain         uint64 `protobuf:"varint,6,opt,name=chain,proto3" json:"chain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -594,6 +596,209 @@ func (x *WatchChainResponse) GetResumeToken() string {
 	return ""
 }
 
+func (x *WatchChainResponse) GetChain() uint64 {
+	if x != nil {
+		return x.Chain
+	}
+	return 0
+}
+
+// ChainCursor is where WatchChains starts for one chain. The fields are as in
+// WatchChainRequest, and a token of either method is valid for both.
+type ChainCursor struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Chain            uint64                 `protobuf:"varint,1,opt,name=chain,proto3" json:"chain,omitempty"`
+	AfterBatchHeight uint64                 `protobuf:"varint,2,opt,name=after_batch_height,json=afterBatchHeight,proto3" json:"after_batch_height,omitempty"`
+	ResumeToken      string                 `protobuf:"bytes,3,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ChainCursor) Reset() {
+	*x = ChainCursor{}
+	mi := &file_cairn_v1_history_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChainCursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChainCursor) ProtoMessage() {}
+
+func (x *ChainCursor) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_history_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChainCursor.ProtoReflect.Descriptor instead.
+func (*ChainCursor) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_history_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ChainCursor) GetChain() uint64 {
+	if x != nil {
+		return x.Chain
+	}
+	return 0
+}
+
+func (x *ChainCursor) GetAfterBatchHeight() uint64 {
+	if x != nil {
+		return x.AfterBatchHeight
+	}
+	return 0
+}
+
+func (x *ChainCursor) GetResumeToken() string {
+	if x != nil {
+		return x.ResumeToken
+	}
+	return ""
+}
+
+type WatchChainsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The partition of every cursor's chain.
+	Partition uint32 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	// 1 to 10,000, each for another chain.
+	Cursors []*ChainCursor `protobuf:"bytes,2,rep,name=cursors,proto3" json:"cursors,omitempty"`
+	// Keeps the stream open for new blocks.
+	Follow   bool     `protobuf:"varint,3,opt,name=follow,proto3" json:"follow,omitempty"`
+	Encoding Encoding `protobuf:"varint,4,opt,name=encoding,proto3,enum=cairn.v1.Encoding" json:"encoding,omitempty"`
+	Routing  Routing  `protobuf:"varint,5,opt,name=routing,proto3,enum=cairn.v1.Routing" json:"routing,omitempty"`
+	// As in ReadOptions.
+	MinBatchHeight uint64 `protobuf:"varint,6,opt,name=min_batch_height,json=minBatchHeight,proto3" json:"min_batch_height,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *WatchChainsRequest) Reset() {
+	*x = WatchChainsRequest{}
+	mi := &file_cairn_v1_history_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchChainsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchChainsRequest) ProtoMessage() {}
+
+func (x *WatchChainsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_history_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchChainsRequest.ProtoReflect.Descriptor instead.
+func (*WatchChainsRequest) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_history_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *WatchChainsRequest) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *WatchChainsRequest) GetCursors() []*ChainCursor {
+	if x != nil {
+		return x.Cursors
+	}
+	return nil
+}
+
+func (x *WatchChainsRequest) GetFollow() bool {
+	if x != nil {
+		return x.Follow
+	}
+	return false
+}
+
+func (x *WatchChainsRequest) GetEncoding() Encoding {
+	if x != nil {
+		return x.Encoding
+	}
+	return Encoding_ENCODING_UNSPECIFIED
+}
+
+func (x *WatchChainsRequest) GetRouting() Routing {
+	if x != nil {
+		return x.Routing
+	}
+	return Routing_ROUTING_UNSPECIFIED
+}
+
+func (x *WatchChainsRequest) GetMinBatchHeight() uint64 {
+	if x != nil {
+		return x.MinBatchHeight
+	}
+	return 0
+}
+
+// WatchChainsResponse holds updates from one batch, each with blocks. An idle
+// stream gets a response without updates about every second.
+type WatchChainsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Updates       []*WatchChainResponse  `protobuf:"bytes,1,rep,name=updates,proto3" json:"updates,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WatchChainsResponse) Reset() {
+	*x = WatchChainsResponse{}
+	mi := &file_cairn_v1_history_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WatchChainsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WatchChainsResponse) ProtoMessage() {}
+
+func (x *WatchChainsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_history_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WatchChainsResponse.ProtoReflect.Descriptor instead.
+func (*WatchChainsResponse) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_history_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *WatchChainsResponse) GetUpdates() []*WatchChainResponse {
+	if x != nil {
+		return x.Updates
+	}
+	return nil
+}
+
 var File_cairn_v1_history_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_history_proto_rawDesc = "" +
@@ -634,13 +839,27 @@ const file_cairn_v1_history_proto_rawDesc = "" +
 	"\x10min_batch_height\x18\a \x01(\x04R\x0eminBatchHeight\x12\x17\n" +
 	"\afrom_ms\x18\b \x01(\x03R\x06fromMs\x12\x1f\n" +
 	"\vallow_stale\x18\t \x01(\bR\n" +
-	"allowStale\"\xbe\x01\n" +
+	"allowStale\"\xd4\x01\n" +
 	"\x12WatchChainResponse\x12!\n" +
 	"\fbatch_height\x18\x01 \x01(\x04R\vbatchHeight\x12!\n" +
 	"\ftimestamp_ms\x18\x02 \x01(\x03R\vtimestampMs\x12'\n" +
 	"\x06blocks\x18\x03 \x03(\v2\x0f.cairn.v1.BlockR\x06blocks\x12\x16\n" +
 	"\x06proofs\x18\x04 \x03(\fR\x06proofs\x12!\n" +
-	"\fresume_token\x18\x05 \x01(\tR\vresumeToken*e\n" +
+	"\fresume_token\x18\x05 \x01(\tR\vresumeToken\x12\x14\n" +
+	"\x05chain\x18\x06 \x01(\x04R\x05chain\"t\n" +
+	"\vChainCursor\x12\x14\n" +
+	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12,\n" +
+	"\x12after_batch_height\x18\x02 \x01(\x04R\x10afterBatchHeight\x12!\n" +
+	"\fresume_token\x18\x03 \x01(\tR\vresumeToken\"\x82\x02\n" +
+	"\x12WatchChainsRequest\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\rR\tpartition\x12/\n" +
+	"\acursors\x18\x02 \x03(\v2\x15.cairn.v1.ChainCursorR\acursors\x12\x16\n" +
+	"\x06follow\x18\x03 \x01(\bR\x06follow\x12.\n" +
+	"\bencoding\x18\x04 \x01(\x0e2\x12.cairn.v1.EncodingR\bencoding\x12+\n" +
+	"\arouting\x18\x05 \x01(\x0e2\x11.cairn.v1.RoutingR\arouting\x12(\n" +
+	"\x10min_batch_height\x18\x06 \x01(\x04R\x0eminBatchHeight\"M\n" +
+	"\x13WatchChainsResponse\x126\n" +
+	"\aupdates\x18\x01 \x03(\v2\x1c.cairn.v1.WatchChainResponseR\aupdates*e\n" +
 	"\bEncoding\x12\x18\n" +
 	"\x14ENCODING_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10ENCODING_DECODED\x10\x01\x12\x16\n" +
@@ -660,7 +879,7 @@ func file_cairn_v1_history_proto_rawDescGZIP() []byte {
 }
 
 var file_cairn_v1_history_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cairn_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_cairn_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_cairn_v1_history_proto_goTypes = []any{
 	(Encoding)(0),                 // 0: cairn.v1.Encoding
 	(*GetBlockRequest)(nil),       // 1: cairn.v1.GetBlockRequest
@@ -669,25 +888,32 @@ var file_cairn_v1_history_proto_goTypes = []any{
 	(*StreamBatchesResponse)(nil), // 4: cairn.v1.StreamBatchesResponse
 	(*WatchChainRequest)(nil),     // 5: cairn.v1.WatchChainRequest
 	(*WatchChainResponse)(nil),    // 6: cairn.v1.WatchChainResponse
-	(Routing)(0),                  // 7: cairn.v1.Routing
-	(*Block)(nil),                 // 8: cairn.v1.Block
-	(*Batch)(nil),                 // 9: cairn.v1.Batch
+	(*ChainCursor)(nil),           // 7: cairn.v1.ChainCursor
+	(*WatchChainsRequest)(nil),    // 8: cairn.v1.WatchChainsRequest
+	(*WatchChainsResponse)(nil),   // 9: cairn.v1.WatchChainsResponse
+	(Routing)(0),                  // 10: cairn.v1.Routing
+	(*Block)(nil),                 // 11: cairn.v1.Block
+	(*Batch)(nil),                 // 12: cairn.v1.Batch
 }
 var file_cairn_v1_history_proto_depIdxs = []int32{
-	0, // 0: cairn.v1.GetBlockRequest.encoding:type_name -> cairn.v1.Encoding
-	7, // 1: cairn.v1.GetBlockRequest.routing:type_name -> cairn.v1.Routing
-	8, // 2: cairn.v1.GetBlockResponse.block:type_name -> cairn.v1.Block
-	0, // 3: cairn.v1.StreamBatchesRequest.encoding:type_name -> cairn.v1.Encoding
-	7, // 4: cairn.v1.StreamBatchesRequest.routing:type_name -> cairn.v1.Routing
-	9, // 5: cairn.v1.StreamBatchesResponse.batch:type_name -> cairn.v1.Batch
-	0, // 6: cairn.v1.WatchChainRequest.encoding:type_name -> cairn.v1.Encoding
-	7, // 7: cairn.v1.WatchChainRequest.routing:type_name -> cairn.v1.Routing
-	8, // 8: cairn.v1.WatchChainResponse.blocks:type_name -> cairn.v1.Block
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	0,  // 0: cairn.v1.GetBlockRequest.encoding:type_name -> cairn.v1.Encoding
+	10, // 1: cairn.v1.GetBlockRequest.routing:type_name -> cairn.v1.Routing
+	11, // 2: cairn.v1.GetBlockResponse.block:type_name -> cairn.v1.Block
+	0,  // 3: cairn.v1.StreamBatchesRequest.encoding:type_name -> cairn.v1.Encoding
+	10, // 4: cairn.v1.StreamBatchesRequest.routing:type_name -> cairn.v1.Routing
+	12, // 5: cairn.v1.StreamBatchesResponse.batch:type_name -> cairn.v1.Batch
+	0,  // 6: cairn.v1.WatchChainRequest.encoding:type_name -> cairn.v1.Encoding
+	10, // 7: cairn.v1.WatchChainRequest.routing:type_name -> cairn.v1.Routing
+	11, // 8: cairn.v1.WatchChainResponse.blocks:type_name -> cairn.v1.Block
+	7,  // 9: cairn.v1.WatchChainsRequest.cursors:type_name -> cairn.v1.ChainCursor
+	0,  // 10: cairn.v1.WatchChainsRequest.encoding:type_name -> cairn.v1.Encoding
+	10, // 11: cairn.v1.WatchChainsRequest.routing:type_name -> cairn.v1.Routing
+	6,  // 12: cairn.v1.WatchChainsResponse.updates:type_name -> cairn.v1.WatchChainResponse
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_history_proto_init() }
@@ -703,7 +929,7 @@ func file_cairn_v1_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_history_proto_rawDesc), len(file_cairn_v1_history_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

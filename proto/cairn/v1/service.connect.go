@@ -5,11 +5,12 @@
 package cairnv1
 
 import (
-	connect "connectrpc.com/connect"
 	context "context"
 	errors "errors"
 	http "net/http"
 	strings "strings"
+
+	connect "connectrpc.com/connect"
 )
 
 // This is a compile-time assertion to ensure that this generated file and the connect package are
@@ -66,6 +67,9 @@ const (
 	CairnServiceStreamBatchesProcedure = "/cairn.v1.CairnService/StreamBatches"
 	// CairnServiceWatchChainProcedure is the fully-qualified name of the CairnService's WatchChain RPC.
 	CairnServiceWatchChainProcedure = "/cairn.v1.CairnService/WatchChain"
+	// CairnServiceWatchChainsProcedure is the fully-qualified name of the CairnService's WatchChains
+	// RPC.
+	CairnServiceWatchChainsProcedure = "/cairn.v1.CairnService/WatchChains"
 	// CairnServiceGetPaymentProcedure is the fully-qualified name of the CairnService's GetPayment RPC.
 	CairnServiceGetPaymentProcedure = "/cairn.v1.CairnService/GetPayment"
 	// CairnServiceFindBlockProcedure is the fully-qualified name of the CairnService's FindBlock RPC.
@@ -125,6 +129,8 @@ type CairnServiceClient interface {
 	StreamBatches(context.Context, *StreamBatchesRequest) (*connect.ServerStreamForClient[StreamBatchesResponse], error)
 	// WatchChain returns a chain's blocks in order, without gaps.
 	WatchChain(context.Context, *WatchChainRequest) (*connect.ServerStreamForClient[WatchChainResponse], error)
+	// WatchChains is WatchChain for many chains of one partition, each with its own cursor.
+	WatchChains(context.Context, *WatchChainsRequest) (*connect.ServerStreamForClient[WatchChainsResponse], error)
 	// GetPayment follows an operation through relays and refunds. It fails with
 	// ERROR_REASON_NOT_FOUND if the operation has not executed but still can, and with
 	// ERROR_REASON_EXPIRED if it never will.
@@ -247,6 +253,12 @@ func NewCairnServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(cairnServiceMethods.ByName("WatchChain")),
 			connect.WithClientOptions(opts...),
 		),
+		watchChains: connect.NewClient[WatchChainsRequest, WatchChainsResponse](
+			httpClient,
+			baseURL+CairnServiceWatchChainsProcedure,
+			connect.WithSchema(cairnServiceMethods.ByName("WatchChains")),
+			connect.WithClientOptions(opts...),
+		),
 		getPayment: connect.NewClient[GetPaymentRequest, GetPaymentResponse](
 			httpClient,
 			baseURL+CairnServiceGetPaymentProcedure,
@@ -326,6 +338,7 @@ type cairnServiceClient struct {
 	getBlock            *connect.Client[GetBlockRequest, GetBlockResponse]
 	streamBatches       *connect.Client[StreamBatchesRequest, StreamBatchesResponse]
 	watchChain          *connect.Client[WatchChainRequest, WatchChainResponse]
+	watchChains         *connect.Client[WatchChainsRequest, WatchChainsResponse]
 	getPayment          *connect.Client[GetPaymentRequest, GetPaymentResponse]
 	findBlock           *connect.Client[FindBlockRequest, FindBlockResponse]
 	streamStatement     *connect.Client[StreamStatementRequest, StreamStatementResponse]
@@ -452,6 +465,11 @@ func (c *cairnServiceClient) WatchChain(ctx context.Context, req *WatchChainRequ
 	return c.watchChain.CallServerStream(ctx, connect.NewRequest(req))
 }
 
+// WatchChains calls cairn.v1.CairnService.WatchChains.
+func (c *cairnServiceClient) WatchChains(ctx context.Context, req *WatchChainsRequest) (*connect.ServerStreamForClient[WatchChainsResponse], error) {
+	return c.watchChains.CallServerStream(ctx, connect.NewRequest(req))
+}
+
 // GetPayment calls cairn.v1.CairnService.GetPayment.
 func (c *cairnServiceClient) GetPayment(ctx context.Context, req *GetPaymentRequest) (*GetPaymentResponse, error) {
 	response, err := c.getPayment.CallUnary(ctx, connect.NewRequest(req))
@@ -569,6 +587,8 @@ type CairnServiceHandler interface {
 	StreamBatches(context.Context, *StreamBatchesRequest, *connect.ServerStream[StreamBatchesResponse]) error
 	// WatchChain returns a chain's blocks in order, without gaps.
 	WatchChain(context.Context, *WatchChainRequest, *connect.ServerStream[WatchChainResponse]) error
+	// WatchChains is WatchChain for many chains of one partition, each with its own cursor.
+	WatchChains(context.Context, *WatchChainsRequest, *connect.ServerStream[WatchChainsResponse]) error
 	// GetPayment follows an operation through relays and refunds. It fails with
 	// ERROR_REASON_NOT_FOUND if the operation has not executed but still can, and with
 	// ERROR_REASON_EXPIRED if it never will.
@@ -687,6 +707,12 @@ func NewCairnServiceHandler(svc CairnServiceHandler, opts ...connect.HandlerOpti
 		connect.WithSchema(cairnServiceMethods.ByName("WatchChain")),
 		connect.WithHandlerOptions(opts...),
 	)
+	cairnServiceWatchChainsHandler := connect.NewServerStreamHandlerSimple(
+		CairnServiceWatchChainsProcedure,
+		svc.WatchChains,
+		connect.WithSchema(cairnServiceMethods.ByName("WatchChains")),
+		connect.WithHandlerOptions(opts...),
+	)
 	cairnServiceGetPaymentHandler := connect.NewUnaryHandlerSimple(
 		CairnServiceGetPaymentProcedure,
 		svc.GetPayment,
@@ -777,6 +803,8 @@ func NewCairnServiceHandler(svc CairnServiceHandler, opts ...connect.HandlerOpti
 			cairnServiceStreamBatchesHandler.ServeHTTP(w, r)
 		case CairnServiceWatchChainProcedure:
 			cairnServiceWatchChainHandler.ServeHTTP(w, r)
+		case CairnServiceWatchChainsProcedure:
+			cairnServiceWatchChainsHandler.ServeHTTP(w, r)
 		case CairnServiceGetPaymentProcedure:
 			cairnServiceGetPaymentHandler.ServeHTTP(w, r)
 		case CairnServiceFindBlockProcedure:
@@ -860,6 +888,10 @@ func (UnimplementedCairnServiceHandler) StreamBatches(context.Context, *StreamBa
 
 func (UnimplementedCairnServiceHandler) WatchChain(context.Context, *WatchChainRequest, *connect.ServerStream[WatchChainResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("cairn.v1.CairnService.WatchChain is not implemented"))
+}
+
+func (UnimplementedCairnServiceHandler) WatchChains(context.Context, *WatchChainsRequest, *connect.ServerStream[WatchChainsResponse]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("cairn.v1.CairnService.WatchChains is not implemented"))
 }
 
 func (UnimplementedCairnServiceHandler) GetPayment(context.Context, *GetPaymentRequest) (*GetPaymentResponse, error) {

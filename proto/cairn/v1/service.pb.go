@@ -7,10 +7,11 @@
 package cairnv1
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -24,7 +25,7 @@ var File_cairn_v1_service_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x16cairn/v1/service.proto\x12\bcairn.v1\x1a\x16cairn/v1/history.proto\x1a\x1acairn/v1/maintenance.proto\x1a\x16cairn/v1/network.proto\x1a\x16cairn/v1/payment.proto\x1a\x13cairn/v1/read.proto\x1a\x17cairn/v1/recovery.proto\x1a\x15cairn/v1/status.proto\x1a\x15cairn/v1/submit.proto2\xd3\x0e\n" +
+	"\x16cairn/v1/service.proto\x12\bcairn.v1\x1a\x16cairn/v1/history.proto\x1a\x1acairn/v1/maintenance.proto\x1a\x16cairn/v1/network.proto\x1a\x16cairn/v1/payment.proto\x1a\x13cairn/v1/read.proto\x1a\x17cairn/v1/recovery.proto\x1a\x15cairn/v1/status.proto\x1a\x15cairn/v1/submit.proto2\xa1\x0f\n" +
 	"\fCairnService\x12;\n" +
 	"\x06Submit\x12\x17.cairn.v1.SubmitRequest\x1a\x18.cairn.v1.SubmitResponse\x12J\n" +
 	"\vWaitCredits\x12\x1c.cairn.v1.WaitCreditsRequest\x1a\x1d.cairn.v1.WaitCreditsResponse\x12Q\n" +
@@ -42,7 +43,8 @@ const file_cairn_v1_service_proto_rawDesc = "" +
 	"\bGetBlock\x12\x19.cairn.v1.GetBlockRequest\x1a\x1a.cairn.v1.GetBlockResponse\x12R\n" +
 	"\rStreamBatches\x12\x1e.cairn.v1.StreamBatchesRequest\x1a\x1f.cairn.v1.StreamBatchesResponse0\x01\x12I\n" +
 	"\n" +
-	"WatchChain\x12\x1b.cairn.v1.WatchChainRequest\x1a\x1c.cairn.v1.WatchChainResponse0\x01\x12G\n" +
+	"WatchChain\x12\x1b.cairn.v1.WatchChainRequest\x1a\x1c.cairn.v1.WatchChainResponse0\x01\x12L\n" +
+	"\vWatchChains\x12\x1c.cairn.v1.WatchChainsRequest\x1a\x1d.cairn.v1.WatchChainsResponse0\x01\x12G\n" +
 	"\n" +
 	"GetPayment\x12\x1b.cairn.v1.GetPaymentRequest\x1a\x1c.cairn.v1.GetPaymentResponse\x12D\n" +
 	"\tFindBlock\x12\x1a.cairn.v1.FindBlockRequest\x1a\x1b.cairn.v1.FindBlockResponse\x12X\n" +
@@ -71,40 +73,42 @@ var file_cairn_v1_service_proto_goTypes = []any{
 	(*GetBlockRequest)(nil),             // 11: cairn.v1.GetBlockRequest
 	(*StreamBatchesRequest)(nil),        // 12: cairn.v1.StreamBatchesRequest
 	(*WatchChainRequest)(nil),           // 13: cairn.v1.WatchChainRequest
-	(*GetPaymentRequest)(nil),           // 14: cairn.v1.GetPaymentRequest
-	(*FindBlockRequest)(nil),            // 15: cairn.v1.FindBlockRequest
-	(*StreamStatementRequest)(nil),      // 16: cairn.v1.StreamStatementRequest
-	(*CheckpointChainRequest)(nil),      // 17: cairn.v1.CheckpointChainRequest
-	(*CheckpointPartitionRequest)(nil),  // 18: cairn.v1.CheckpointPartitionRequest
-	(*GetNetworkRequest)(nil),           // 19: cairn.v1.GetNetworkRequest
-	(*ListEpochChangesRequest)(nil),     // 20: cairn.v1.ListEpochChangesRequest
-	(*GetStatusRequest)(nil),            // 21: cairn.v1.GetStatusRequest
-	(*StoreReservationsRequest)(nil),    // 22: cairn.v1.StoreReservationsRequest
-	(*GetRecoveryLogRequest)(nil),       // 23: cairn.v1.GetRecoveryLogRequest
-	(*SubmitResponse)(nil),              // 24: cairn.v1.SubmitResponse
-	(*WaitCreditsResponse)(nil),         // 25: cairn.v1.WaitCreditsResponse
-	(*SubmitStreamResponse)(nil),        // 26: cairn.v1.SubmitStreamResponse
-	(*GetPositionResponse)(nil),         // 27: cairn.v1.GetPositionResponse
-	(*GetChainResponse)(nil),            // 28: cairn.v1.GetChainResponse
-	(*GetChainsResponse)(nil),           // 29: cairn.v1.GetChainsResponse
-	(*ListChainsResponse)(nil),          // 30: cairn.v1.ListChainsResponse
-	(*GetRecordResponse)(nil),           // 31: cairn.v1.GetRecordResponse
-	(*ListRecordsResponse)(nil),         // 32: cairn.v1.ListRecordsResponse
-	(*ListOutboxResponse)(nil),          // 33: cairn.v1.ListOutboxResponse
-	(*GetChannelsResponse)(nil),         // 34: cairn.v1.GetChannelsResponse
-	(*GetBlockResponse)(nil),            // 35: cairn.v1.GetBlockResponse
-	(*StreamBatchesResponse)(nil),       // 36: cairn.v1.StreamBatchesResponse
-	(*WatchChainResponse)(nil),          // 37: cairn.v1.WatchChainResponse
-	(*GetPaymentResponse)(nil),          // 38: cairn.v1.GetPaymentResponse
-	(*FindBlockResponse)(nil),           // 39: cairn.v1.FindBlockResponse
-	(*StreamStatementResponse)(nil),     // 40: cairn.v1.StreamStatementResponse
-	(*CheckpointChainResponse)(nil),     // 41: cairn.v1.CheckpointChainResponse
-	(*CheckpointPartitionResponse)(nil), // 42: cairn.v1.CheckpointPartitionResponse
-	(*GetNetworkResponse)(nil),          // 43: cairn.v1.GetNetworkResponse
-	(*ListEpochChangesResponse)(nil),    // 44: cairn.v1.ListEpochChangesResponse
-	(*GetStatusResponse)(nil),           // 45: cairn.v1.GetStatusResponse
-	(*StoreReservationsResponse)(nil),   // 46: cairn.v1.StoreReservationsResponse
-	(*GetRecoveryLogResponse)(nil),      // 47: cairn.v1.GetRecoveryLogResponse
+	(*WatchChainsRequest)(nil),          // 14: cairn.v1.WatchChainsRequest
+	(*GetPaymentRequest)(nil),           // 15: cairn.v1.GetPaymentRequest
+	(*FindBlockRequest)(nil),            // 16: cairn.v1.FindBlockRequest
+	(*StreamStatementRequest)(nil),      // 17: cairn.v1.StreamStatementRequest
+	(*CheckpointChainRequest)(nil),      // 18: cairn.v1.CheckpointChainRequest
+	(*CheckpointPartitionRequest)(nil),  // 19: cairn.v1.CheckpointPartitionRequest
+	(*GetNetworkRequest)(nil),           // 20: cairn.v1.GetNetworkRequest
+	(*ListEpochChangesRequest)(nil),     // 21: cairn.v1.ListEpochChangesRequest
+	(*GetStatusRequest)(nil),            // 22: cairn.v1.GetStatusRequest
+	(*StoreReservationsRequest)(nil),    // 23: cairn.v1.StoreReservationsRequest
+	(*GetRecoveryLogRequest)(nil),       // 24: cairn.v1.GetRecoveryLogRequest
+	(*SubmitResponse)(nil),              // 25: cairn.v1.SubmitResponse
+	(*WaitCreditsResponse)(nil),         // 26: cairn.v1.WaitCreditsResponse
+	(*SubmitStreamResponse)(nil),        // 27: cairn.v1.SubmitStreamResponse
+	(*GetPositionResponse)(nil),         // 28: cairn.v1.GetPositionResponse
+	(*GetChainResponse)(nil),            // 29: cairn.v1.GetChainResponse
+	(*GetChainsResponse)(nil),           // 30: cairn.v1.GetChainsResponse
+	(*ListChainsResponse)(nil),          // 31: cairn.v1.ListChainsResponse
+	(*GetRecordResponse)(nil),           // 32: cairn.v1.GetRecordResponse
+	(*ListRecordsResponse)(nil),         // 33: cairn.v1.ListRecordsResponse
+	(*ListOutboxResponse)(nil),          // 34: cairn.v1.ListOutboxResponse
+	(*GetChannelsResponse)(nil),         // 35: cairn.v1.GetChannelsResponse
+	(*GetBlockResponse)(nil),            // 36: cairn.v1.GetBlockResponse
+	(*StreamBatchesResponse)(nil),       // 37: cairn.v1.StreamBatchesResponse
+	(*WatchChainResponse)(nil),          // 38: cairn.v1.WatchChainResponse
+	(*WatchChainsResponse)(nil),         // 39: cairn.v1.WatchChainsResponse
+	(*GetPaymentResponse)(nil),          // 40: cairn.v1.GetPaymentResponse
+	(*FindBlockResponse)(nil),           // 41: cairn.v1.FindBlockResponse
+	(*StreamStatementResponse)(nil),     // 42: cairn.v1.StreamStatementResponse
+	(*CheckpointChainResponse)(nil),     // 43: cairn.v1.CheckpointChainResponse
+	(*CheckpointPartitionResponse)(nil), // 44: cairn.v1.CheckpointPartitionResponse
+	(*GetNetworkResponse)(nil),          // 45: cairn.v1.GetNetworkResponse
+	(*ListEpochChangesResponse)(nil),    // 46: cairn.v1.ListEpochChangesResponse
+	(*GetStatusResponse)(nil),           // 47: cairn.v1.GetStatusResponse
+	(*StoreReservationsResponse)(nil),   // 48: cairn.v1.StoreReservationsResponse
+	(*GetRecoveryLogResponse)(nil),      // 49: cairn.v1.GetRecoveryLogResponse
 }
 var file_cairn_v1_service_proto_depIdxs = []int32{
 	0,  // 0: cairn.v1.CairnService.Submit:input_type -> cairn.v1.SubmitRequest
@@ -121,42 +125,44 @@ var file_cairn_v1_service_proto_depIdxs = []int32{
 	11, // 11: cairn.v1.CairnService.GetBlock:input_type -> cairn.v1.GetBlockRequest
 	12, // 12: cairn.v1.CairnService.StreamBatches:input_type -> cairn.v1.StreamBatchesRequest
 	13, // 13: cairn.v1.CairnService.WatchChain:input_type -> cairn.v1.WatchChainRequest
-	14, // 14: cairn.v1.CairnService.GetPayment:input_type -> cairn.v1.GetPaymentRequest
-	15, // 15: cairn.v1.CairnService.FindBlock:input_type -> cairn.v1.FindBlockRequest
-	16, // 16: cairn.v1.CairnService.StreamStatement:input_type -> cairn.v1.StreamStatementRequest
-	17, // 17: cairn.v1.CairnService.CheckpointChain:input_type -> cairn.v1.CheckpointChainRequest
-	18, // 18: cairn.v1.CairnService.CheckpointPartition:input_type -> cairn.v1.CheckpointPartitionRequest
-	19, // 19: cairn.v1.CairnService.GetNetwork:input_type -> cairn.v1.GetNetworkRequest
-	20, // 20: cairn.v1.CairnService.ListEpochChanges:input_type -> cairn.v1.ListEpochChangesRequest
-	21, // 21: cairn.v1.CairnService.GetStatus:input_type -> cairn.v1.GetStatusRequest
-	22, // 22: cairn.v1.CairnService.StoreReservations:input_type -> cairn.v1.StoreReservationsRequest
-	23, // 23: cairn.v1.CairnService.GetRecoveryLog:input_type -> cairn.v1.GetRecoveryLogRequest
-	24, // 24: cairn.v1.CairnService.Submit:output_type -> cairn.v1.SubmitResponse
-	25, // 25: cairn.v1.CairnService.WaitCredits:output_type -> cairn.v1.WaitCreditsResponse
-	26, // 26: cairn.v1.CairnService.SubmitStream:output_type -> cairn.v1.SubmitStreamResponse
-	27, // 27: cairn.v1.CairnService.GetPosition:output_type -> cairn.v1.GetPositionResponse
-	28, // 28: cairn.v1.CairnService.GetChain:output_type -> cairn.v1.GetChainResponse
-	29, // 29: cairn.v1.CairnService.GetChains:output_type -> cairn.v1.GetChainsResponse
-	30, // 30: cairn.v1.CairnService.ListChains:output_type -> cairn.v1.ListChainsResponse
-	31, // 31: cairn.v1.CairnService.GetRecord:output_type -> cairn.v1.GetRecordResponse
-	32, // 32: cairn.v1.CairnService.ListRecords:output_type -> cairn.v1.ListRecordsResponse
-	33, // 33: cairn.v1.CairnService.ListOutbox:output_type -> cairn.v1.ListOutboxResponse
-	34, // 34: cairn.v1.CairnService.GetChannels:output_type -> cairn.v1.GetChannelsResponse
-	35, // 35: cairn.v1.CairnService.GetBlock:output_type -> cairn.v1.GetBlockResponse
-	36, // 36: cairn.v1.CairnService.StreamBatches:output_type -> cairn.v1.StreamBatchesResponse
-	37, // 37: cairn.v1.CairnService.WatchChain:output_type -> cairn.v1.WatchChainResponse
-	38, // 38: cairn.v1.CairnService.GetPayment:output_type -> cairn.v1.GetPaymentResponse
-	39, // 39: cairn.v1.CairnService.FindBlock:output_type -> cairn.v1.FindBlockResponse
-	40, // 40: cairn.v1.CairnService.StreamStatement:output_type -> cairn.v1.StreamStatementResponse
-	41, // 41: cairn.v1.CairnService.CheckpointChain:output_type -> cairn.v1.CheckpointChainResponse
-	42, // 42: cairn.v1.CairnService.CheckpointPartition:output_type -> cairn.v1.CheckpointPartitionResponse
-	43, // 43: cairn.v1.CairnService.GetNetwork:output_type -> cairn.v1.GetNetworkResponse
-	44, // 44: cairn.v1.CairnService.ListEpochChanges:output_type -> cairn.v1.ListEpochChangesResponse
-	45, // 45: cairn.v1.CairnService.GetStatus:output_type -> cairn.v1.GetStatusResponse
-	46, // 46: cairn.v1.CairnService.StoreReservations:output_type -> cairn.v1.StoreReservationsResponse
-	47, // 47: cairn.v1.CairnService.GetRecoveryLog:output_type -> cairn.v1.GetRecoveryLogResponse
-	24, // [24:48] is the sub-list for method output_type
-	0,  // [0:24] is the sub-list for method input_type
+	14, // 14: cairn.v1.CairnService.WatchChains:input_type -> cairn.v1.WatchChainsRequest
+	15, // 15: cairn.v1.CairnService.GetPayment:input_type -> cairn.v1.GetPaymentRequest
+	16, // 16: cairn.v1.CairnService.FindBlock:input_type -> cairn.v1.FindBlockRequest
+	17, // 17: cairn.v1.CairnService.StreamStatement:input_type -> cairn.v1.StreamStatementRequest
+	18, // 18: cairn.v1.CairnService.CheckpointChain:input_type -> cairn.v1.CheckpointChainRequest
+	19, // 19: cairn.v1.CairnService.CheckpointPartition:input_type -> cairn.v1.CheckpointPartitionRequest
+	20, // 20: cairn.v1.CairnService.GetNetwork:input_type -> cairn.v1.GetNetworkRequest
+	21, // 21: cairn.v1.CairnService.ListEpochChanges:input_type -> cairn.v1.ListEpochChangesRequest
+	22, // 22: cairn.v1.CairnService.GetStatus:input_type -> cairn.v1.GetStatusRequest
+	23, // 23: cairn.v1.CairnService.StoreReservations:input_type -> cairn.v1.StoreReservationsRequest
+	24, // 24: cairn.v1.CairnService.GetRecoveryLog:input_type -> cairn.v1.GetRecoveryLogRequest
+	25, // 25: cairn.v1.CairnService.Submit:output_type -> cairn.v1.SubmitResponse
+	26, // 26: cairn.v1.CairnService.WaitCredits:output_type -> cairn.v1.WaitCreditsResponse
+	27, // 27: cairn.v1.CairnService.SubmitStream:output_type -> cairn.v1.SubmitStreamResponse
+	28, // 28: cairn.v1.CairnService.GetPosition:output_type -> cairn.v1.GetPositionResponse
+	29, // 29: cairn.v1.CairnService.GetChain:output_type -> cairn.v1.GetChainResponse
+	30, // 30: cairn.v1.CairnService.GetChains:output_type -> cairn.v1.GetChainsResponse
+	31, // 31: cairn.v1.CairnService.ListChains:output_type -> cairn.v1.ListChainsResponse
+	32, // 32: cairn.v1.CairnService.GetRecord:output_type -> cairn.v1.GetRecordResponse
+	33, // 33: cairn.v1.CairnService.ListRecords:output_type -> cairn.v1.ListRecordsResponse
+	34, // 34: cairn.v1.CairnService.ListOutbox:output_type -> cairn.v1.ListOutboxResponse
+	35, // 35: cairn.v1.CairnService.GetChannels:output_type -> cairn.v1.GetChannelsResponse
+	36, // 36: cairn.v1.CairnService.GetBlock:output_type -> cairn.v1.GetBlockResponse
+	37, // 37: cairn.v1.CairnService.StreamBatches:output_type -> cairn.v1.StreamBatchesResponse
+	38, // 38: cairn.v1.CairnService.WatchChain:output_type -> cairn.v1.WatchChainResponse
+	39, // 39: cairn.v1.CairnService.WatchChains:output_type -> cairn.v1.WatchChainsResponse
+	40, // 40: cairn.v1.CairnService.GetPayment:output_type -> cairn.v1.GetPaymentResponse
+	41, // 41: cairn.v1.CairnService.FindBlock:output_type -> cairn.v1.FindBlockResponse
+	42, // 42: cairn.v1.CairnService.StreamStatement:output_type -> cairn.v1.StreamStatementResponse
+	43, // 43: cairn.v1.CairnService.CheckpointChain:output_type -> cairn.v1.CheckpointChainResponse
+	44, // 44: cairn.v1.CairnService.CheckpointPartition:output_type -> cairn.v1.CheckpointPartitionResponse
+	45, // 45: cairn.v1.CairnService.GetNetwork:output_type -> cairn.v1.GetNetworkResponse
+	46, // 46: cairn.v1.CairnService.ListEpochChanges:output_type -> cairn.v1.ListEpochChangesResponse
+	47, // 47: cairn.v1.CairnService.GetStatus:output_type -> cairn.v1.GetStatusResponse
+	48, // 48: cairn.v1.CairnService.StoreReservations:output_type -> cairn.v1.StoreReservationsResponse
+	49, // 49: cairn.v1.CairnService.GetRecoveryLog:output_type -> cairn.v1.GetRecoveryLogResponse
+	25, // [25:50] is the sub-list for method output_type
+	0,  // [0:25] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

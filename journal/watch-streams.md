@@ -1,0 +1,42 @@
+# Watch streams
+
+## The problem
+
+Every batch woke every `WatchChain` stream, which read its chain again. Each stream also read and hashed a whole batch, twice, for one block.
+At 0e0bb7a, four nodes accepted 6,144 of 10,000 streams, and those raised the median settlement at 3,000 payments/s from 25 to 112 ms
+(taken from an earlier measurement).
+
+## Design
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Who wakes | An index from chain to stream, filled outside the replica's loop. A stream also checks its node once a second. | Pushing blocks to streams: a slow consumer would need a queue, and catching up a second path. |
+| Shared reads | A cache of encoded batches with the offset and hash of each block | Decoded batches take about three times that memory (estimated), so a lag of 5 s at 30,000 payments/s would not fit. |
+| The cursor of many chains | One for each chain, with the tokens of `WatchChain` | One batch height for all. A client could not verify it, because one chain's block would move the cursor past another's omitted one. It would also need every batch since, and not only those with a block. |
+
+One implementation serves both methods. It walks all chains back together, so a stream reads each batch twice, whatever its number of chains.
+
+## Results
+
+All are measured on four validators, on a shared machine of 32 cores with a load average of 30 to 100. Each row is one run unless it says otherwise,
+so differences below about 20% are noise. The parts were not measured separately, but the first row depends only on the index, and the second mostly on the cache.
+
+| Case | Before | After |
+|---|---|---|
+| 4,000 idle streams at 200 payments/s: median, without and with them | 105 and 379 ms | 27 and 31 ms |
+| The same: CPU time per batch and node | 3.0 and 26.1 ms | 2.8 and 3.8 ms |
+| 300 streams resume after 5 s at 3,000 payments/s, on a node with one core: median lag after 25 s | 17 s, and growing | 0.1 s |
+| 10,000 streams at 3,000 payments/s: accepted; median without and with them | 6,144; 25 and 112 ms (earlier measurement) | 10,000; 26.3 and 28.3 ms |
+| The same: 99th percentile; resident memory of a node | | 49 and 69 ms; 691 and 857 MB |
+| 100,000 of 250,000 chains on `WatchChains` with `TrustNodes`, at 10,000 payments/s: medians without and with, three times | | 25 and 26, 48 and 59, 50 and 43 ms |
+| The same consumer is paused for 5 s | | Current again within about 2 s |
+| nginx 1.31 with HTTP/1.0 to the node: delay of three credits | 5 s, and twice over 10 s | Under 0.1 s |
+
+Two cases did not show the old defect at first. With every core available, the old streams also caught up. And nginx 1.31 without any directive
+delayed nothing, so the row sets `proxy_http_version 1.0`.
+
+## Not done
+
+- No run was at 30,000 payments/s.
+- Single-chain streams that lag by more than the cache holds read batches by themselves again. `WatchChains` does not depend on the cache.
+- A consumer near the documented minimum rate was not tested.
