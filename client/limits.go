@@ -115,6 +115,17 @@ const (
 	metadataTimeout = 10 * time.Second
 )
 
+// Comparisons of a session's node with another. See lag.go.
+const (
+	// minCheckedWait is the latency below which no node is checked.
+	minCheckedWait = 100 * time.Millisecond
+	// minAllowedLag applies unless half of the typical latency is more.
+	minAllowedLag = 75 * time.Millisecond
+	// The interval between checks doubles until a result is prompt again.
+	minLagCheckInterval = 250 * time.Millisecond
+	maxLagCheckInterval = 2 * time.Second
+)
+
 // Slow links.
 const (
 	// A session assumes an upload rate of maxUploadRate bytes per second, and a quarter of it after each silent session.

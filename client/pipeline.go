@@ -51,11 +51,12 @@ type pipeline struct {
 	sessionError error
 	// silentSessions counts those since the latest prompt result whose node fell silent, as it does on a slow link.
 	silentSessions int
-	// slowNodeCount counts the consecutive sessions that leaveSlowNode ended, the latest at lastSlowNodeAt.
+	// slowNodeCount counts the consecutive sessions that leaveNode ended, the latest at lastSlowNodeAt.
 	slowNodeCount  int
 	lastSlowNodeAt time.Time
 	// typicalLatency is a moving average over the sessions. It is high if the validators are far apart.
 	typicalLatency time.Duration
+	lag            lagChecker
 }
 
 // enqueue takes ownership of request.
@@ -184,6 +185,10 @@ func (p *pipeline) checkTimers(now time.Time) {
 		if err := p.session.detectStall(now, p.failedSessions); err != nil {
 			p.session.cancel(err)
 		}
+		wait := max(p.measureOldestWait(now), now.Sub(p.session.resultAt))
+		if p.session.established && !p.isOverflow && p.lag.startIfDue(now, wait, p.session.answerLatency, p.typicalLatency) {
+			async.SendSignal(p.session.lagSignals)
+		}
 	}
 	if isWaiting || p.session.isRefusing {
 		p.leaveSlowNode(now)
@@ -205,10 +210,8 @@ func (p *pipeline) recordLatency(latency time.Duration) {
 }
 
 // leaveSlowNode ends the session with a node that answers late or refuses work, as
-// one does that lags or is short of disk or memory. If other nodes are no better, it does
-// so less and less often, since each change repeats the unanswered requests.
+// one does that lags or is short of disk or memory.
 func (p *pipeline) leaveSlowNode(now time.Time) {
-	elapsed, interval := now.Sub(p.lastSlowNodeAt), minSlowNodeInterval<<p.slowNodeCount
 	slowLatency := max(slowResultLatency, slowLatencyFactor*p.typicalLatency)
 	uploadTime := p.session.estimateUploadTime(now)
 	latency := p.session.latency - uploadTime
@@ -216,8 +219,18 @@ func (p *pipeline) leaveSlowNode(now time.Time) {
 	if wait := p.measureOldestWait(now) - uploadTime; wait > progressTimeout {
 		latency = max(latency, wait)
 	}
-	isSlow := latency >= slowLatency && !p.session.isDrainingBacklog(now)
-	if !isSlow && !p.session.isRefusing || elapsed < interval {
+	if p.session.isRefusing {
+		p.leaveNode(now, ErrOverloaded)
+	} else if latency >= slowLatency && !p.session.isDrainingBacklog(now) {
+		p.leaveNode(now, fmt.Errorf("a result took %v", latency.Round(time.Millisecond)))
+	}
+}
+
+// leaveNode ends the session for cause. If other nodes are no better, it does so
+// less and less often, since each change repeats the unanswered requests.
+func (p *pipeline) leaveNode(now time.Time, cause error) {
+	elapsed, interval := now.Sub(p.lastSlowNodeAt), minSlowNodeInterval<<p.slowNodeCount
+	if elapsed < interval {
 		return
 	}
 	p.slowNodeCount = min(p.slowNodeCount+1, maxRetryDoublings)
@@ -225,11 +238,7 @@ func (p *pipeline) leaveSlowNode(now time.Time) {
 		p.slowNodeCount = 0
 	}
 	p.lastSlowNodeAt = now
-	if p.session.isRefusing {
-		p.session.cancel(ErrOverloaded)
-		return
-	}
-	p.session.cancel(fmt.Errorf("a result took %v", latency.Round(time.Millisecond)))
+	p.session.cancel(cause)
 }
 
 // checkDeadlines completes the requests whose context has ended, and ends a

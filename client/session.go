@@ -29,6 +29,10 @@ type session struct {
 	nodeIdle time.Duration
 	// latency is the time that the latest answered submission took.
 	latency time.Duration
+	// answerLatency is the same for the latest answered request of any kind.
+	answerLatency time.Duration
+	// lagSignals asks watchLag for a check.
+	lagSignals chan struct{}
 	// promptAt is when the session opened, or last answered a submission within slowResultLatency.
 	promptAt time.Time
 	// isRefusing reports that the node refused the latest answered submission for overload.
@@ -77,9 +81,9 @@ func (p *pipeline) runSession(ctx context.Context, candidates []*nodepool.Endpoi
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
-	now := time.Now()
+	now, lagSignals := time.Now(), make(chan struct{}, 1)
 	p.mutex.Lock()
-	p.session = &session{cancel: cancel, responseAt: now, resultAt: now, promptAt: now, openedAt: now}
+	p.session = &session{cancel: cancel, responseAt: now, resultAt: now, promptAt: now, openedAt: now, lagSignals: lagSignals}
 	p.mutex.Unlock()
 
 	stream, err := p.openNearestStream(ctx, &tasks, candidates)
@@ -90,6 +94,7 @@ func (p *pipeline) runSession(ctx context.Context, candidates []*nodepool.Endpoi
 	clearCredentialRefusals(candidates)
 	p.handleResponse(stream.endpoint, stream.firstResponse)
 	tasks.Go(func() { cancel(p.sendRequests(ctx, stream.submitStream)) })
+	tasks.Go(func() { p.watchLag(ctx, stream.endpoint, lagSignals) })
 	cancel(p.receiveResponses(stream))
 	if errors.Is(context.Cause(ctx), errRotation) {
 		return errRotation
@@ -230,7 +235,11 @@ func (p *pipeline) takeAnswered(now time.Time, tag uint64, failure *Error) *requ
 	request := p.inFlight[tag]
 	if request != nil {
 		p.removeInFlight(request)
-		if now.Sub(request.sentAt) > stalledQueryAge {
+		p.session.answerLatency = now.Sub(request.sentAt)
+		if p.session.answerLatency <= p.typicalLatency {
+			p.lag.recordPromptResult()
+		}
+		if p.session.answerLatency > stalledQueryAge {
 			p.session.lateAnswerCount++
 		}
 		if request.leg == wholeOperation {
