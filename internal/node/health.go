@@ -25,7 +25,23 @@ type partitionTimes struct {
 	marker                       progressMarker
 	equivocations                uint64
 	progressedAt, equivocationAt time.Time
-	lateness                     latenessMeter
+	// wasReady ends with a restore. replayingSince is zero outside a replay that follows readiness.
+	wasReady       bool
+	replayingSince time.Time
+	lateness       latenessMeter
+}
+
+// observePhase returns the value of PartitionStatus.LaggingMs.
+func (t *partitionTimes) observePhase(phase replica.Phase, now time.Time) time.Duration {
+	t.wasReady = phase == replica.PhaseReady || t.wasReady && phase != replica.PhaseRestoring
+	if !t.wasReady || phase != replica.PhaseReplaying {
+		t.replayingSince = time.Time{}
+		return 0
+	}
+	if t.replayingSince.IsZero() {
+		t.replayingSince = now
+	}
+	return now.Sub(t.replayingSince)
 }
 
 // changeTracker holds the partitionTimes of each hosted partition. It is safe for concurrent use.
@@ -53,6 +69,7 @@ func (t *changeTracker) observeStatus(status *cairnv1.NodeStatus, now time.Time)
 		if count := partition.Consensus.GetEquivocations(); count > times.equivocations {
 			times.equivocations, times.equivocationAt = count, now
 		}
+		partition.LaggingMs = times.observePhase(marker.phase, now).Milliseconds()
 		if partition.Traffic != nil {
 			partition.Traffic.LateShare = times.lateness.observeTraffic(partition.Traffic, now)
 		}

@@ -108,6 +108,8 @@ func (p *Problems) AddNode(subject string, status *cairnv1.NodeStatus, findName 
 				formatMilliseconds(partition.Consensus.InactiveMs))
 		case !partition.Ready && IsStalled(partition):
 			addCause(JoinStalled, "no progress for %v: %s", formatMilliseconds(partition.StalledMs), describeJoin(status, partition, findName))
+		case partition.LaggingMs > maxLaggingTime.Milliseconds():
+			addCause(NodeBehind, "it has not caught up for %v; %s", formatMilliseconds(partition.LaggingMs), explainLag(status.Cpu, partition))
 		case !partition.Ready:
 			p.AddCause(Joining, subject, "partition %d is %s: %s", partition.Partition, partition.Phase, describeJoin(status, partition, findName))
 		}

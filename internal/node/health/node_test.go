@@ -68,3 +68,17 @@ func TestNodeDoesNotReportAMissingAnswerFromItself(t *testing.T) {
 	status := &cairnv1.NodeStatus{Node: &cairnv1.Node{Key: "own"}}
 	require.Equal(t, partition.Reasons[0], describeJoin(status, partition, func(key string) string { return key }))
 }
+
+func TestNodeThatHasFallenBehindNamesItsResource(t *testing.T) {
+	for expected, status := range map[string]*cairnv1.NodeStatus{
+		"CPU: the node uses 0.1 of 4 cores": {Cpu: &cairnv1.CpuStatus{Cores: 4, ProcessCores: 0.1, BusyShare: 1}},
+		"quota throttles it":                {Cpu: &cairnv1.CpuStatus{Cores: 0.5, ProcessCores: 0.5, BusyShare: 0.1, ThrottledCores: 1}},
+		"disk: a log write takes 80ms":      {Cpu: &cairnv1.CpuStatus{Cores: 4}},
+	} {
+		status.Partitions = []*cairnv1.PartitionStatus{{Phase: "replaying", LaggingMs: 6000, LogWriteUs: 80_000}}
+		var problems Problems
+		problems.AddNode("", status, nil)
+		require.Equal(t, NodeBehind, problems[0].Kind)
+		require.Contains(t, problems[0].Causes[0], expected)
+	}
+}

@@ -1,7 +1,6 @@
 package netstatus
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -28,17 +27,7 @@ var memberResources = []struct {
 	{"CPU", "a batch", (*cairnv1.PartitionStatus).GetComputationUs, describeCPU},
 }
 
-func describeCPU(status *cairnv1.NodeStatus) string {
-	cpu := status.Cpu
-	text := fmt.Sprintf("; the node uses %.1f of %.3g cores, and its CPUs are %.0f%% busy", cpu.GetProcessCores(), cpu.GetCores(), 100*cpu.GetBusyShare())
-	if percent := int(100 * cpu.GetStolenShare()); percent > 0 {
-		text += fmt.Sprintf(", with %d%% lost to other guests", percent)
-	}
-	if cpu.GetThrottledCores() > 0 {
-		text += "; its container's quota throttles it"
-	}
-	return text
-}
+func describeCPU(status *cairnv1.NodeStatus) string { return "; " + health.DescribeCPU(status.Cpu) }
 
 // addSlowMembers compares the members within each partition, which all do the same work.
 // It gives a node one cause per resource, from the first partition in which that is slow.

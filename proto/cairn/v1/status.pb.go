@@ -420,6 +420,8 @@ type PartitionStatus struct {
 	LogWriteUs int64 `protobuf:"varint,60,opt,name=log_write_us,json=logWriteUs,proto3" json:"log_write_us,omitempty"`
 	// Likewise, the time to execute, check and apply a batch of another leader.
 	ComputationUs int64 `protobuf:"varint,61,opt,name=computation_us,json=computationUs,proto3" json:"computation_us,omitempty"`
+	// How long the partition has been replaying, if it was ready before and has fallen behind.
+	LaggingMs     int64 `protobuf:"varint,62,opt,name=lagging_ms,json=laggingMs,proto3" json:"lagging_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -590,6 +592,13 @@ func (x *PartitionStatus) GetLogWriteUs() int64 {
 func (x *PartitionStatus) GetComputationUs() int64 {
 	if x != nil {
 		return x.ComputationUs
+	}
+	return 0
+}
+
+func (x *PartitionStatus) GetLaggingMs() int64 {
+	if x != nil {
+		return x.LaggingMs
 	}
 	return 0
 }
@@ -1614,7 +1623,7 @@ const file_cairn_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"busy_share\x18\x03 \x01(\x01R\tbusyShare\x12!\n" +
 	"\fstolen_share\x18\x04 \x01(\x01R\vstolenShare\x12'\n" +
-	"\x0fthrottled_cores\x18\x05 \x01(\x01R\x0ethrottledCores\"\xa2\x06\n" +
+	"\x0fthrottled_cores\x18\x05 \x01(\x01R\x0ethrottledCores\"\xc1\x06\n" +
 	"\x0fPartitionStatus\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x14\n" +
 	"\x05phase\x18\x02 \x01(\tR\x05phase\x12\x14\n" +
@@ -1639,7 +1648,9 @@ const file_cairn_v1_status_proto_rawDesc = "" +
 	"\x0erecovery_cause\x18F \x01(\tR\rrecoveryCause\x12 \n" +
 	"\flog_write_us\x18< \x01(\x03R\n" +
 	"logWriteUs\x12%\n" +
-	"\x0ecomputation_us\x18= \x01(\x03R\rcomputationUs\"\x9b\x01\n" +
+	"\x0ecomputation_us\x18= \x01(\x03R\rcomputationUs\x12\x1d\n" +
+	"\n" +
+	"lagging_ms\x18> \x01(\x03R\tlaggingMs\"\x9b\x01\n" +
 	"\rTrafficStatus\x12\x18\n" +
 	"\acredits\x18\x01 \x01(\x04R\acredits\x12*\n" +
 	"\x11latency_bounds_ms\x18\x02 \x03(\x04R\x0flatencyBoundsMs\x12%\n" +
