@@ -375,3 +375,20 @@ func FuzzDelivery(f *testing.F) {
 	first, second := newExchange(f)
 	protocoltest.FuzzDecoder(f, first.provide(second, Request{Start: 3, MaxBytes: 100}))
 }
+
+// A faulty leader dates each batch of the source as late as its voters accept, which is beyond what this leader may propose.
+func TestHeadersFromTheFutureDoNotStarveAReceiver(t *testing.T) {
+	const lead = 5
+	n := newNetwork(t, 2)
+	source, destination := n.nodes[0], n.nodes[1]
+	selectedCount := 0
+	for range 2 * lead {
+		source.pay(destination, 1)
+		position := destination.getPosition()
+		position.Next.Timestamp -= lead
+		_, err := destination.receiver.AddDelivery(source.provide(destination, destination.receiver.BuildRequest(0)), position)
+		require.NoError(t, err)
+		selectedCount = destination.receiver.Select(100, position).CountItems()
+	}
+	require.Positive(t, selectedCount)
+}

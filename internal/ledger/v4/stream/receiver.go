@@ -108,6 +108,10 @@ func (r *Receiver) AddDelivery(delivery *Delivery, position Position) (isNew boo
 	if target.latest != nil && target.latest.checkAuthority(r.verifier, position.Next) != nil {
 		r.discardBuffer(header.Partition)
 	}
+	if header.Timestamp > position.Next.Timestamp && r.computeOffer(header.Partition, position).HasInput() {
+		// If each header replaced an earlier one before its time had come, no batch could use any.
+		return false, nil
+	}
 	receivedLength := target.tree.Length()
 	isContiguous := opened.tree.Contains(receivedLength)
 	isLater := target.latest == nil || header.Height > target.latest.Certificate.Header.Height
@@ -176,10 +180,21 @@ type Offer struct {
 	AckHeight protocol.BatchHeight
 }
 
+// HasInput reports whether o has a message or an ack.
+func (o Offer) HasInput() bool { return o.MessageCount > 0 || o.AckHeight > 0 }
+
 // GetOffer returns the zero Offer if r has no header of source that the next batch can use.
 func (r *Receiver) GetOffer(source protocol.PartitionID, position Position) Offer {
+	if latest := r.getBuffer(source).latest; latest != nil && latest.checkSource(r.verifier, position.Next) != nil {
+		return Offer{}
+	}
+	return r.computeOffer(source, position)
+}
+
+// computeOffer is GetOffer for a batch that can use any header.
+func (r *Receiver) computeOffer(source protocol.PartitionID, position Position) Offer {
 	target := r.getBuffer(source)
-	if target.latest == nil || target.latest.checkSource(r.verifier, position.Next) != nil {
+	if target.latest == nil {
 		return Offer{}
 	}
 	latest, known := target.latest, &position.Peers[source]

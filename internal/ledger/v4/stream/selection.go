@@ -21,7 +21,9 @@ type Selection struct {
 	// Acks and Arrivals are in partition order.
 	Acks     []v4.Ack
 	Arrivals []Arrival
-	sources  []selectedSource
+	// StreamRoom is nil, or the leader's partition.Input.StreamRoom.
+	StreamRoom []int
+	sources    []selectedSource
 }
 
 // Arrival is a range with its messages.
@@ -58,7 +60,7 @@ func (r *Receiver) Select(maxMessages int, position Position) *Selection {
 	}
 	selection := new(Selection)
 	for source, offer := range offers {
-		if offer.MessageCount > 0 || offer.AckHeight > 0 {
+		if offer.HasInput() {
 			r.addSource(selection, protocol.PartitionID(source), offer)
 		}
 	}
