@@ -15,7 +15,9 @@ type backlog struct {
 	// batches has the batches with an unacknowledged message, from the oldest.
 	batches                 ring.Buffer[sendingBatch]
 	ackedLength, sentLength uint64
-	progress                engine.StreamProgress
+	// ackTime is that of the latest batch that has acknowledged a message.
+	ackTime  protocol.Timestamp
+	progress engine.StreamProgress
 }
 
 type sendingBatch struct {
@@ -31,6 +33,7 @@ func (b backlogs) recordBatch(states []v4.StreamState, batchTime protocol.Timest
 
 func (b *backlog) recordBatch(ackedLength, sentLength uint64, batchTime protocol.Timestamp) {
 	if sendTime := b.getOldestTime(); sendTime != 0 && ackedLength > b.ackedLength {
+		b.ackTime = batchTime
 		b.progress.AckedCount += int(ackedLength - b.ackedLength)
 		b.progress.Delay, b.progress.QueuedCount = batchTime.Sub(sendTime), int(sentLength-ackedLength)
 	}

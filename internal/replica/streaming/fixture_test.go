@@ -57,7 +57,8 @@ type partition struct {
 	// shouldPark and chooseTakes, if set, decide what enters and leaves the inbox.
 	shouldPark  func(*v4.Message) bool
 	chooseTakes func(*inbox.Inbox) []v4.Message
-	isStopped   bool
+	// isStopped and hasSubscribers describe every chain.
+	isStopped, hasSubscribers bool
 }
 
 type testNode struct {
@@ -81,9 +82,10 @@ type testNode struct {
 // testBatch is the content of a batch, and the part of engine.Body that a Service uses.
 type testBatch struct {
 	engine.Body
-	selection     *stream.Selection
-	sent          []v4.Message
-	parked, taken []v4.Message
+	selection *stream.Selection
+	sent      []v4.Message
+	// delivered holds the arrivals that are not parked.
+	delivered, parked, taken []v4.Message
 }
 
 func (b *testBatch) CountItems() engine.BodyCounts {
@@ -91,7 +93,7 @@ func (b *testBatch) CountItems() engine.BodyCounts {
 }
 
 func (b *testBatch) IterateConsumed(yield func(engine.ConsumedMessage) bool) {
-	for _, message := range b.taken {
+	for _, message := range slices.Concat(b.taken, b.delivered) {
 		if !yield(engine.ConsumedMessage{Message: &message.Message, Chain: message.Recipient}) {
 			return
 		}
@@ -140,8 +142,9 @@ func (n *testNode) start() {
 		Partition: n.id, Self: n.getKey(n.member), Verifier: n.verifier, Loop: n.loop, Streams: n.streams, Inbox: n.inbox,
 		GetPeers: func() []v4.Peer { return n.peers }, GetCongestion: func() v4.Congestion { return v4.Congestion{} },
 		CanConsume: func(protocol.ChainID) bool { return !n.isStopped }, GetBatchLimit: func() int { return batchLimit },
-		OnMismatch: func(mismatch *stream.MismatchError) { n.mismatches = append(n.mismatches, mismatch) },
-		Send:       n.send, Logger: slog.New(slog.NewTextHandler(&n.log, nil)), Rand: n.random, RetryInterval: time.Second,
+		HasSubscribers: func(protocol.ChainID) bool { return n.hasSubscribers },
+		OnMismatch:     func(mismatch *stream.MismatchError) { n.mismatches = append(n.mismatches, mismatch) },
+		Send:           n.send, Logger: slog.New(slog.NewTextHandler(&n.log, nil)), Rand: n.random, RetryInterval: time.Second,
 	}, n.tip)
 	n.service.SetLeader(n.getKey(n.leader))
 }
@@ -212,6 +215,8 @@ func (p *partition) runBatch() {
 		for _, message := range arrival.Messages {
 			if p.shouldPark != nil && p.shouldPark(&message) {
 				batch.parked = append(batch.parked, message)
+			} else {
+				batch.delivered = append(batch.delivered, message)
 			}
 		}
 	}

@@ -37,9 +37,10 @@ type Config struct {
 	// GetPeers returns v4.PartitionState.Peers, and GetCongestion the partition's own congested chains.
 	GetPeers      func() []v4.Peer
 	GetCongestion func() v4.Congestion
-	// CanConsume reports whether a correct leader would now let recipient consume any of its parked messages: the
-	// chain runs and can get a quorum, and no backlog holds back its input.
+	// CanConsume reports whether recipient runs and can get a quorum.
 	CanConsume func(recipient protocol.ChainID) bool
+	// HasSubscribers reports whether a message to recipient may cause events. If it is nil, any message may.
+	HasSubscribers func(recipient protocol.ChainID) bool
 	// GetBatchLimit is that of engine.StreamConfig.
 	GetBatchLimit func() int
 	// OnMismatch reports, possibly many times, that the partition must suspend.
@@ -61,7 +62,6 @@ type Service struct {
 	subscriber *subscriber
 	repairer   *repairer
 	watch      *watch
-	backlogs   backlogs
 	// hasParkedWork reports that this node leads, and that a chain can consume a parked message.
 	hasParkedWork bool
 }
@@ -72,6 +72,7 @@ var _ engine.StreamProvider = (*Service)(nil)
 type node struct {
 	Config
 	receiver  *stream.Receiver
+	backlogs  backlogs
 	tip       *protocol.Certificate
 	leader    protocol.PublicKey
 	tickCount int
@@ -81,16 +82,16 @@ type node struct {
 // Start returns a running Service for a state that is at tip.
 func Start(config Config, tip *protocol.Certificate) *Service {
 	shared := &node{Config: config, receiver: stream.NewReceiver(config.Streams, config.Verifier), tip: tip}
+	shared.backlogs = make(backlogs, shared.countPartitions())
 	s := &Service{
 		Fetcher: sources.NewFetcher(sources.Config{
 			Partition: config.Partition, Self: config.Self, Verifier: config.Verifier, Loop: config.Loop,
 			Send: config.Send, Timeout: config.RetryInterval,
 		}),
 		node: shared, provider: newProvider(shared), subscriber: newSubscriber(shared), repairer: newRepairer(shared),
-		backlogs: make(backlogs, shared.countPartitions()),
 	}
 	s.watch = newWatch(shared, s.subscriber.isOwnProviderCurrent)
-	s.backlogs.recordBatch(config.Streams.States(), shared.getBatchTime())
+	s.node.backlogs.recordBatch(config.Streams.States(), shared.getBatchTime())
 	s.runTick()
 	return s
 }
@@ -115,13 +116,15 @@ func (s *Service) HandleBatch(batch *engine.Batch) {
 	s.node.tip = batch.Certificate
 	s.provider.answerWaitingRequests()
 	s.subscriber.renewRequests()
-	s.backlogs.recordBatch(s.node.Streams.States(), s.node.getBatchTime())
+	s.node.backlogs.recordBatch(s.node.Streams.States(), s.node.getBatchTime())
 	s.watch.checkBatch(batch.Body)
 	s.updateParkedWork()
 }
 
 func (s *Service) updateParkedWork() {
-	s.hasParkedWork = s.node.isLeader() && s.node.Inbox.HasRecipient(s.node.CanConsume)
+	s.hasParkedWork = s.node.isLeader() && s.node.Inbox.HasRecipient(func(recipient protocol.ChainID) bool {
+		return s.node.canConsume(recipient, s.node.GetBatchLimit())
+	})
 }
 
 // HandleMessage implements engine.StreamProvider. A certified mismatch goes to Config.OnMismatch, and is no error of the sender.
@@ -178,7 +181,7 @@ func (s *Service) HasMessages() bool {
 
 // HasWork implements engine.StreamDestination.
 func (s *Service) HasWork() bool {
-	return s.hasParkedWork || s.hasOffer(func(offer stream.Offer) bool { return offer.MessageCount > 0 || offer.AckHeight > 0 })
+	return s.hasParkedWork || s.hasOffer(stream.Offer.HasInput)
 }
 
 func (s *Service) hasOffer(accept func(stream.Offer) bool) bool {
@@ -195,6 +198,7 @@ func (s *Service) hasOffer(accept func(stream.Offer) bool) bool {
 // messages for skipped chains, which the batch parks. maxItems does not count acks, which change no chain.
 func (s *Service) Select(_ protocol.Round, maxItems int, _ func(protocol.ChainID) bool) engine.Selection {
 	selection := s.node.receiver.Select(maxItems, s.node.getPosition())
+	selection.StreamRoom = s.node.listStreamRoom(selection.Acks)
 	s.SetProposal(selection.FindCertificate)
 	return selection
 }
@@ -220,7 +224,7 @@ func (s *Service) HandleRepairedChain(protocol.ChainID) { s.provider.answerWaiti
 
 // TakeProgress implements engine.StreamSource.
 func (s *Service) TakeProgress(destination protocol.PartitionID) engine.StreamProgress {
-	return s.backlogs[destination].takeProgress()
+	return s.node.backlogs[destination].takeProgress()
 }
 
 // FindRetentionFloor implements engine.StreamSource. Delivery never reads the log.
@@ -234,7 +238,7 @@ func (s *Service) Status() engine.StreamStatus {
 	overdueTime := protocol.NewTimestamp(s.node.Loop.Now().Add(-s.node.RetryInterval))
 	for partition := range s.node.countPartitions() {
 		status.InboxDeliveries += int(min(s.node.receiver.CountMessages(partition), 1))
-		sendTime := s.backlogs[partition].getOldestTime()
+		sendTime := s.node.backlogs[partition].getOldestTime()
 		if sendTime != 0 && sendTime <= cmp.Or(status.OldestUndelivered, overdueTime) {
 			oldest, _ := s.node.Streams.GetMessage(partition, protocol.Sequence(s.node.Streams.States()[partition].Acked.Length+1))
 			status.OldestUndelivered, status.OldestSender = sendTime, oldest.Sender

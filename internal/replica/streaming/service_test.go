@@ -204,6 +204,16 @@ func TestVotersSuspectALeaderThatLeavesAnInputWaiting(t *testing.T) {
 	}
 }
 
+func TestBatchesThatOnlyParkMessagesHaveRoom(t *testing.T) {
+	c := newCluster(t, 1)
+	faulty := c.partitions[1]
+	faulty.shouldPark = func(*v4.Message) bool { return true }
+	c.partitions[0].pay(faulty, 160*batchLimit/2)
+	faulty.changeSelection = func(s *stream.Selection) { s.CutRange(0, batchLimit/2) }
+	c.scheduler.RunFor(150 * batchInterval)
+	require.Greater(t, faulty.countSuspecting(), c.committee.Record.FaultLimit())
+}
+
 func takeInRotation(t *testing.T, recipient protocol.ChainID, maxCount int) func(*inbox.Inbox) []v4.Message {
 	return func(parked *inbox.Inbox) []v4.Message {
 		messages, err := parked.AppendNext(nil, recipient, maxCount)
@@ -226,6 +236,11 @@ func TestVotersDoNotSuspectACorrectLeader(t *testing.T) {
 		},
 		"stopped recipient": func(_, destination *partition) {
 			destination.shouldPark, destination.isStopped = func(*v4.Message) bool { return true }, true
+		},
+		"relay behind a backlog": func(source, destination *partition) {
+			destination.shouldPark, destination.hasSubscribers = func(*v4.Message) bool { return true }, true
+			destination.pay(source, 20_000)
+			source.changeSelection = func(s *stream.Selection) { s.CutRange(destination.id, 50) }
 		},
 		"slow relay": func(_, destination *partition) {
 			destination.shouldPark, destination.chooseTakes = func(*v4.Message) bool { return true }, takeInRotation(t, destination.chains[0], 1)
@@ -271,6 +286,27 @@ func TestALeaderHasWorkForParkedMessagesOfRunningChains(t *testing.T) {
 	require.False(t, leader.HasMessages())
 	destination.isStopped = false
 	require.True(t, c.scheduler.RunUntil(batchInterval, leader.HasMessages))
+}
+
+func TestABacklogLeavesNoRoomUnlessItsDestinationHasStalled(t *testing.T) {
+	c := newCluster(t, 1)
+	source, destination := c.partitions[0], c.partitions[1]
+	getRoom := func() []int {
+		return source.nodes[source.leader].service.Select(0, 0, nil).(*stream.Selection).StreamRoom
+	}
+	destination.isHalted = true
+	source.pay(destination, 10*batchLimit)
+	c.scheduler.RunFor(2 * batchInterval)
+	require.Equal(t, []int{2 * batchLimit, -8 * batchLimit, 2 * batchLimit}, getRoom())
+
+	c.scheduler.RunFor(time.Second)
+	require.Equal(t, batchLimit, getRoom()[destination.id])
+
+	destination.isHalted = false
+	c.scheduler.RunFor(3 * batchInterval)
+	require.Negative(t, getRoom()[destination.id])
+	c.requireSettled(time.Second)
+	require.Equal(t, 2*batchLimit, getRoom()[destination.id])
 }
 
 func TestEveryNodeOfBothEndsFindsARollback(t *testing.T) {

@@ -16,7 +16,7 @@ const (
 	complaintIntervals, suspicionIntervals = 2, 5
 	// minServedMessages is what a batch of a correct leader takes from all backlogs together, whatever its size limit.
 	minServedMessages = 128
-	// A batch with fullBatchMessages messages may have no room for parked ones, whatever this node's own limit.
+	// A batch that consumes fullBatchMessages messages may have no room for parked ones, whatever this node's own limit.
 	fullBatchMessages = 1024
 )
 
@@ -85,7 +85,7 @@ func (w *watch) checkBatch(body engine.Body) {
 		return
 	}
 	position, batchLimit := w.getPosition(), w.GetBatchLimit()
-	minShare := uint64(max(min(minServedMessages, batchLimit/2)/len(w.sources), 1))
+	minShare := uint64(max(w.getMinBatchLimit()/len(w.sources), 1))
 	longestWait := w.checkParked(body, batchLimit, elapsed)
 	for source := range w.countPartitions() {
 		watched, offer := &w.sources[source], w.receiver.GetOffer(source, position)
@@ -99,6 +99,14 @@ func (w *watch) checkBatch(body engine.Body) {
 		w.isSuspecting = true
 		w.suspicionCount++
 	}
+}
+
+// getMinBatchLimit returns what the limit of a correct leader's batches is at least.
+func (w *watch) getMinBatchLimit() int { return min(minServedMessages, w.GetBatchLimit()/2) }
+
+// mustConsume reports whether every correct leader would let recipient consume its parked messages.
+func (w *watch) mustConsume(recipient protocol.ChainID) bool {
+	return w.canConsume(recipient, w.getMinBatchLimit())
 }
 
 // measureBatch returns the local time that the tip accounts for. An old timestamp means that this node lags,
@@ -128,18 +136,19 @@ func (w *watch) checkParked(body engine.Body, batchLimit int, elapsed time.Durat
 	if watched == nil {
 		return 0
 	}
-	if !w.Inbox.HasParked(w.Verifier.Network().PartitionOf(watched.Sender), watched.Sequence, 1) || !w.CanConsume(watched.Recipient) {
+	if !w.Inbox.HasParked(w.Verifier.Network().PartitionOf(watched.Sender), watched.Sequence, 1) || !w.mustConsume(watched.Recipient) {
 		w.parked = nil
 		return 0
 	}
-	previousTurnCount := watched.turnCount
+	previousTurnCount, consumedCount := watched.turnCount, 0
 	for consumed := range body.IterateConsumed {
+		consumedCount++
 		if consumed.Recipient == watched.Recipient {
 			watched.turnCount--
 		}
 	}
 	isRotating := watched.turnCount < previousTurnCount && watched.turnCount >= 0
-	if hasRoom := body.CountItems().Messages < min(batchLimit/2, fullBatchMessages); hasRoom && !isRotating {
+	if hasRoom := consumedCount < min(batchLimit/2, fullBatchMessages); hasRoom && !isRotating {
 		watched.waited += elapsed
 	}
 	return watched.waited
@@ -166,7 +175,7 @@ func (w *watch) chooseParked() {
 		// The leader may hold the timestamps back.
 		recipients = w.Inbox.ListWaitingSince(w.tip.Header.Timestamp)
 	}
-	recipients = slices.DeleteFunc(recipients, func(recipient protocol.ChainID) bool { return !w.CanConsume(recipient) })
+	recipients = slices.DeleteFunc(recipients, func(recipient protocol.ChainID) bool { return !w.mustConsume(recipient) })
 	if len(recipients) == 0 {
 		return
 	}

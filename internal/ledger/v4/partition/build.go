@@ -139,6 +139,7 @@ func (b *byteBudget) admitItem(encodedBytes int) bool {
 func (b *builder) selectBody(e *Execution, input *Input) error {
 	b.execution, b.input = e, input
 	b.limits = input.Limits.fillDefaults()
+	b.blocks.streamRoom = append(b.blocks.streamRoom[:0], input.StreamRoom...)
 	body := &b.batch.Body
 	*body = v4.Body{Acks: input.Acks, Incoming: body.Incoming[:0], Blocks: body.Blocks[:0], Parked: body.Parked[:0], EpochChange: input.EpochChange}
 	b.candidates, b.messages = b.candidates[:0], b.messages[:0]
@@ -241,6 +242,9 @@ func (b *builder) addOperations() {
 }
 
 func (b *builder) addCheckpoints() {
+	if b.execution.partition.hasUnexplainedGap() {
+		return
+	}
 	end := len(b.candidates) + b.limits.Checkpoints
 	addCheckpoint := func(chain protocol.ChainID) bool {
 		if len(b.candidates) < end && b.isOwnChain(chain) && !b.isSkipped(chain) {

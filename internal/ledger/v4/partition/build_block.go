@@ -27,6 +27,8 @@ type blockBuilder struct {
 	totals   messageTotals
 	// streamRoom is what remains of Input.StreamRoom.
 	streamRoom []int
+	// waitingSenders holds the senders of the current block of which a message must wait.
+	waitingSenders map[protocol.ChainID]bool
 }
 
 func (b *blockBuilder) reset(parent *builder) {
@@ -34,20 +36,20 @@ func (b *blockBuilder) reset(parent *builder) {
 	b.builder, b.context = parent, &e.verifier.context
 	b.consumed = slices.Grow(b.consumed[:0], len(parent.messages))
 	b.executed = slices.Grow(b.executed[:0], len(parent.input.Operations))
-	b.totals, b.streamRoom = messageTotals{}, append(b.streamRoom[:0], parent.input.StreamRoom...)
+	b.totals = messageTotals{}
 	b.inbox.Reset(e.partition.inbox, e.header.Timestamp)
 	e.ids.reset(e.partition.outcomes)
 }
 
-// isRefused reports whether backpressure refuses the messages that operation's own fields determine. Such an
-// operation takes no part of the batch, even as declined, so that it cannot displace the operations of other payers.
+// isRefused reports whether backpressure or Input.StreamRoom refuses the messages that operation's own fields determine.
+// Such an operation takes no part of the batch, even as declined, so that it cannot displace the operations of other payers.
 func (b *blockBuilder) isRefused(e *Execution, operation *protocol.Operation) bool {
-	if !e.backpressure.hasLimits {
+	if !e.backpressure.hasLimits && len(operation.Legs) <= 1 {
 		return false
 	}
 	applied := v4.Executed{Operation: *operation, Result: protocol.ResultApplied}
 	b.outgoing = applied.AppendOutgoing(b.outgoing[:0], 0)
-	return e.backpressure.checkMessages(b.outgoing) != nil
+	return e.backpressure.checkMessages(b.outgoing) != nil || !b.hasStreamRoom(&e.backpressure)
 }
 
 // buildBlock completes block, which has only its chain. It leaves it without inputs if none can apply.
@@ -65,21 +67,25 @@ func (b *blockBuilder) buildBlock(block *v4.Block, slot rows.Slot, candidates []
 	block.Previous, block.PreviousBatch = b.draft.BlockHash, b.draft.BatchHeight
 	hasInputs := len(block.Consumed)+len(block.Operations) > 0
 	if candidates[len(candidates)-1].kind == candidateCheckpoint ||
-		hasInputs && e.partition.schedule.prefersCheckpoint(&b.draft.Row, e.header.Timestamp) {
+		hasInputs && e.partition.schedule.prefersCheckpoint(&b.draft.Row, e.header.Timestamp) && !e.partition.hasUnexplainedGap() {
 		block.Checkpoint = v4.CheckpointFlag // The execution chooses the form.
 	}
 	return nil
 }
 
-// addMessages stops at the first message that must wait, and passes over the arrivals of a sender whose queue is not empty.
+// addMessages passes over each message that must wait, or that follows a waiting or parked one of its sender.
 func (b *blockBuilder) addMessages(block *v4.Block, candidates []candidate) error {
 	parent, start := b.builder, len(b.consumed)
 	hasQueues := parent.execution.partition.inbox.CountMessages(block.Chain) > 0
+	b.waitingSenders = nil
 	for _, current := range candidates {
 		if current.kind > candidateArrival || len(b.consumed)-start == protocol.MaxBlockConsumed {
 			break
 		}
 		message := parent.messages[current.index]
+		if b.waitingSenders[message.Sender] {
+			continue
+		}
 		if hasQueues && current.kind == candidateArrival {
 			if isEmpty, err := b.inbox.IsQueueEmpty(block.Chain, message.Sender); err != nil {
 				return err
@@ -88,7 +94,8 @@ func (b *blockBuilder) addMessages(block *v4.Block, candidates []candidate) erro
 			}
 		}
 		if !b.addMessage(message) {
-			break
+			b.addWaitingSender(message.Sender)
+			continue
 		}
 		parent.isConsumed[current.index] = true
 		if current.kind == candidateParked {
@@ -101,6 +108,13 @@ func (b *blockBuilder) addMessages(block *v4.Block, candidates []candidate) erro
 		block.Consumed = slices.Clip(b.consumed[start:])
 	}
 	return nil
+}
+
+func (b *blockBuilder) addWaitingSender(sender protocol.ChainID) {
+	if b.waitingSenders == nil {
+		b.waitingSenders = map[protocol.ChainID]bool{}
+	}
+	b.waitingSenders[sender] = true
 }
 
 func (b *blockBuilder) addMessage(message *v4.Message) bool {
@@ -156,24 +170,27 @@ func (b *blockBuilder) addOperation(operation *protocol.Operation) {
 // admitOutgoing reports whether the batch has room for b.outgoing, and then takes that room.
 func (b *blockBuilder) admitOutgoing() bool {
 	totals, isWithinLimits := b.totals.addMessages(b.outgoing)
-	if !isWithinLimits || len(b.outgoing) > 1 && !b.takeStreamRoom() {
+	backpressure := &b.builder.execution.backpressure
+	if !isWithinLimits || !b.hasStreamRoom(backpressure) {
 		return false
 	}
 	b.totals = totals
+	for index := 0; b.needsStreamRoom() && index < len(b.outgoing); index++ {
+		b.streamRoom[backpressure.parameters.PartitionOf(b.outgoing[index].Recipient)]--
+	}
 	return true
 }
 
-// takeStreamRoom also keeps events from growing a full stream, which no voter requires.
-func (b *blockBuilder) takeStreamRoom() bool {
-	isStreamFull, hasLimit := b.builder.execution.backpressure.isStreamFull, len(b.streamRoom) > 0
-	for index := range b.outgoing {
-		destination := b.context.Network.PartitionOf(b.outgoing[index].Recipient)
-		if isStreamFull[destination] || hasLimit && b.streamRoom[destination] <= 0 {
+func (b *blockBuilder) needsStreamRoom() bool { return len(b.outgoing) > 1 && len(b.streamRoom) > 0 }
+
+// hasStreamRoom also keeps forwards, refunds and events from growing a full stream, which no voter requires.
+func (b *blockBuilder) hasStreamRoom(backpressure *backpressure) bool {
+	needsRoom := b.needsStreamRoom()
+	for index := 0; (needsRoom || backpressure.hasLimits) && index < len(b.outgoing); index++ {
+		destination := backpressure.parameters.PartitionOf(b.outgoing[index].Recipient)
+		if backpressure.isStreamFull[destination] || needsRoom && b.streamRoom[destination] <= 0 {
 			return false
 		}
-	}
-	for index := 0; hasLimit && index < len(b.outgoing); index++ {
-		b.streamRoom[b.context.Network.PartitionOf(b.outgoing[index].Recipient)]--
 	}
 	return true
 }

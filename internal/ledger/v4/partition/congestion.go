@@ -61,11 +61,16 @@ func (b *backpressure) checkMessages(messages []v4.Message) error {
 			return fmt.Errorf("%w: relay %d has a subscriber with at least %d parked messages",
 				ErrCongested, message.Recipient, v4.CongestionThreshold)
 		case b.isStreamFull[destination]:
-			return fmt.Errorf("%w: the stream to partition %d has at least %d bytes without an ack",
-				ErrCongested, destination, v4.MaxStreamBytes)
+			return newFullStreamError(destination)
+		case message.HasFinalRecipient && b.isStreamFull[b.parameters.PartitionOf(message.FinalRecipient)]:
+			return newFullStreamError(b.parameters.PartitionOf(message.FinalRecipient))
 		}
 	}
 	return nil
+}
+
+func newFullStreamError(destination protocol.PartitionID) error {
+	return fmt.Errorf("%w: the stream to partition %d has at least %d bytes without an ack", ErrCongested, destination, v4.MaxStreamBytes)
 }
 
 func newCongestedRecipientError(chain protocol.ChainID) error {

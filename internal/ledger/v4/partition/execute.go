@@ -166,7 +166,7 @@ func (e *Execution) executeBlocks() error {
 	for index := range e.changes {
 		block, c := &e.Batch.Blocks[index], &e.changes[index]
 		c.slot, c.isExecuted = e.scratch.slots[index], false
-		c.isRecordTrusted = false
+		c.isRecordTrusted, c.isRecordUnconfirmed = false, false
 		if chains.checkAvailable(block.Chain) == nil {
 			chains.loadDraft(&c.draft, block.Chain, c.slot)
 			switch err := e.executeBlock(&c.draft, block, digests); {
@@ -254,6 +254,7 @@ func (e *Execution) sendMessages() error {
 
 // matchRecord derives the unfinished record of a checkpoint that has sent ownCount messages. A pending message never prevents it (P4).
 func (e *Execution) matchRecord(c *change, block *v4.Block, ownCount int) error {
+	c.isRecordUnconfirmed = e.partition.hasUnexplainedGap()
 	c.recordStart = len(e.records)
 	e.records = e.streams.AppendUnfinished(e.records, block.Chain)
 	c.recordEnd = len(e.records)

@@ -75,6 +75,8 @@ type change struct {
 	isExecuted bool
 	// isRecordTrusted reports a checkpoint whose record differs from streams that have a gap.
 	isRecordTrusted bool
+	// isRecordUnconfirmed reports a checkpoint whose record may lack a message even if it equals the node's own.
+	isRecordUnconfirmed bool
 	// The record of a checkpoint is Execution.records[recordStart:recordEnd], unless it is trusted.
 	recordStart, recordEnd int
 	unfinished             v4.UnfinishedRef
@@ -103,12 +105,12 @@ func resizeSlice[T any](previous []T, length int) []T {
 // Streams returns what the batch changes in the streams, against which a voter checks its evidence.
 func (e *Execution) Streams() *stream.Update { return &e.streams }
 
-// ListExcluded returns, in order, the chains that a vote for e must exclude now: those
-// with a block that was taken on trust, or that have become unavailable since.
+// ListExcluded returns, in order, the chains that a vote for e must exclude now: those with a block
+// that was taken on trust or a record that the node cannot confirm, or that have become unavailable since.
 func (e *Execution) ListExcluded() (excluded []protocol.ChainID) {
 	for index := range e.changes {
 		c, chain := &e.changes[index], e.Batch.Blocks[index].Chain
-		if !c.isExecuted || c.isRecordTrusted || e.partition.chains.checkAvailable(chain) != nil {
+		if !c.isExecuted || c.isRecordTrusted || c.isRecordUnconfirmed || e.partition.chains.checkAvailable(chain) != nil {
 			excluded = append(excluded, chain)
 		}
 	}

@@ -3,6 +3,7 @@ package partition
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"sync"
 
 	"github.com/corvane-pay/cairn/internal/ledger/v4/account"
@@ -131,6 +132,7 @@ func (r *Restorer) SetChains(tree *manifest.Tree, table *rows.Table, unavailable
 		return fmt.Errorf("%w: the manifest is %v and the table has %d rows, expected %v", ErrInvalidSnapshot, root, table.Len(), p.header.ManifestRoot)
 	}
 	p.manifest, p.chains.table = tree, table
+	p.chains.refusedAtRestore = maps.Clone(unavailable)
 	for chain, cause := range unavailable {
 		p.chains.disableChain(chain, cause)
 	}
@@ -191,6 +193,12 @@ func (r *Restorer) replayBlocks(body *v4.Body) {
 			chains.disableChain(body.Blocks[index].Chain, err)
 		}
 	}
+}
+
+// hasUnexplainedGap reports a gap that no refused chain accounts for. Any chain's unfinished record may then lack a
+// message, and a checkpoint with that record would drop the last copy of it.
+func (p *Partition) hasUnexplainedGap() bool {
+	return len(p.chains.refusedAtRestore) == 0 && p.streams.HasGap()
 }
 
 // Finish returns the partition at the pivot. It has compared each rebuilt stream with its certified
