@@ -2991,6 +2991,13 @@ components:
           title: computation_us
           format: int64
           description: Likewise, the time to execute, check and apply a batch of another leader.
+        laggingMs:
+          type:
+            - integer
+            - string
+          title: lagging_ms
+          format: int64
+          description: How long the partition has been replaying, if it was ready before and has fallen behind.
       title: PartitionStatus
       additionalProperties: false
       description: PartitionStatus is the state of one partition on one node.
