@@ -102,6 +102,6 @@ func drawOptions(random *rand.Rand) (options replica.Options, leaderTerm time.Du
 	options.StateSync.SetLeaseDuration(2 * time.Second)
 	options.Proposals.SplitMinOperations, options.Proposals.SplitSpareVoters = drawElement(random, 0, 1, 1), 0
 	options.Proposals.ListMinOperations, options.Proposals.ListMaxDurationPerOperation = 1, time.Minute
-	options.Proposals.SendTimePerKiB = drawElement(random, 0, time.Hour, 10*time.Millisecond)
+	options.Proposals.SendTimePerKilobyte = drawElement(random, 0, time.Hour, 10*time.Millisecond)
 	return options, leaderTerm
 }

@@ -108,9 +108,9 @@ type ProposalOptions struct {
 	// ListMaxDurationPerOperation is the duration of the previous batch, per operation of this one, up to which a
 	// leader sends that list. Beyond it the signatures are a negligible part, and the links may be the limit.
 	ListMaxDurationPerOperation time.Duration
-	// SendTimePerKiB is the CPU time that sending takes, inside and outside the process. From it and its spare cores a
+	// SendTimePerKilobyte is the CPU time that sending takes, inside and outside the process. From it and its spare cores a
 	// leader decides whether voters forward a proposal. With 0 it sends every copy. See docs/internals/consensus.md#the-tree.
-	SendTimePerKiB time.Duration
+	SendTimePerKilobyte time.Duration
 	// ForwarderWait is how long a voter waits for its forwarder before it asks the leader.
 	// It grows with the size of the proposal and the round trip time to the forwarder.
 	ForwarderWait time.Duration
@@ -133,7 +133,7 @@ type ProposalOptions struct {
 func DefaultProposalOptions() ProposalOptions {
 	return ProposalOptions{
 		SplitMinOperations: 16, SplitSpareVoters: 1, ListMinOperations: 32, ListMaxDurationPerOperation: 400 * time.Microsecond,
-		SendTimePerKiB: 4 * time.Microsecond, ForwarderWait: 30 * time.Millisecond,
+		SendTimePerKilobyte: 4 * time.Microsecond, ForwarderWait: 30 * time.Millisecond,
 		BroadcastRoundTripPerMember: time.Millisecond,
 	}
 }

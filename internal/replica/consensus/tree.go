@@ -99,8 +99,8 @@ func (t *proposalTree) estimateSavedSendTime(proposalBytes int) time.Duration {
 	}
 	forwarderCount := t.committee.countForwarders()
 	leafCount := float64(len(t.committee.otherKeys) - forwarderCount)
-	savedKiB := (leafCount - leafCount/float64(forwarderCount)) * float64(proposalBytes) / 1024
-	return time.Duration(savedKiB * float64(t.config.Proposals.SendTimePerKiB) / spareCores)
+	savedKilobytes := (leafCount - leafCount/float64(forwarderCount)) * float64(proposalBytes) / 1000
+	return time.Duration(savedKilobytes * float64(t.config.Proposals.SendTimePerKilobyte) / spareCores)
 }
 
 // estimateForwardingDelay returns the time that one more hop takes. A busy forwarder first waits for a core.

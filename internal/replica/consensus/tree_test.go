@@ -14,7 +14,7 @@ func launchTreeCluster(t *testing.T, memberCount int) *cluster {
 	t.Helper()
 	c := launchCluster(t, 1, memberCount, 0)
 	for _, n := range c.nodes {
-		n.machine.config.Proposals.SendTimePerKiB = time.Hour
+		n.machine.config.Proposals.SendTimePerKilobyte = time.Hour
 	}
 	return c
 }
