@@ -2282,6 +2282,17 @@ components:
           title: oldest_sender
           format: int64
           description: The sender of the oldest undelivered message, if oldest_undelivered_ms is not 0.
+        streamGapMessages:
+          type:
+            - integer
+            - string
+          title: stream_gap_messages
+          format: int64
+          description: 'From protocol version 4: the unacknowledged messages that the node lacks after a restore, and must fetch.'
+        firstStreamGap:
+          type: string
+          title: first_stream_gap
+          description: A description of the first range of those, if there is one.
       title: LedgerStatus
       additionalProperties: false
       description: LedgerStatus describes a partition's chains and outboxes.

@@ -111,4 +111,16 @@ type StreamStatus struct {
 	CertificateFetches uint64
 	// StalledEvents holds, for each congested relay, the events for stalled subscribers that count toward no limit of its outbox.
 	StalledEvents map[protocol.ChainID]uint64
+	// GapMessages counts the unacknowledged messages that the rebuild has lacked or got wrong, and that the node
+	// has not fetched yet. FirstGap describes the first range of them, or is empty.
+	GapMessages uint64
+	FirstGap    string
+	// Mismatch is nil unless the partition must suspend.
+	Mismatch *StreamMismatch
+}
+
+// StreamMismatch reports that a certified header of Peer contradicts this partition about a stream between them.
+type StreamMismatch struct {
+	Peer protocol.PartitionID
+	Err  error
 }

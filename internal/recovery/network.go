@@ -55,6 +55,8 @@ type Partition struct {
 	Members Reports
 	// Tip, which may be nil, is the end from which the partition continues.
 	Tip *Tip
+	// HasMismatch reports a certified header of the partition that contradicts Evidence.Self about a stream.
+	HasMismatch bool
 }
 
 // Evidence is what one member knows of the whole network.
@@ -80,6 +82,9 @@ func Decide(e *Evidence) Decision {
 	decision, isCold := Decision{Cause: CauseSettled}, e.IsCold()
 	for offset := range e.Partitions {
 		id := protocol.PartitionID((int(e.Self) + 1 + offset) % len(e.Partitions))
+		if e.Partitions[id].HasMismatch {
+			decision = selectStricter(decision, Decision{CauseInconsistentStream, id})
+		}
 		switch e.judgePartition(id) {
 		case StateRefused:
 			decision = selectStricter(decision, Decision{CausePartitionRefused, id})

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
@@ -54,6 +55,8 @@ type recoveryMonitor struct {
 	// answers holds the latest answer of each member.
 	answers  map[protocol.PublicKey]*stateAnswer
 	decision recovery.Decision
+	// mismatch is that of the latest engine.StreamStatus, or nil.
+	mismatch *engine.StreamMismatch
 	// sentState is that of the latest report to all siblings.
 	sentState recovery.State
 	// hasPolledSiblings reports that a member's query has caused a poll in this maintenance interval.
@@ -101,6 +104,9 @@ func (m *recoveryMonitor) collectEvidence() *recovery.Evidence {
 	}
 	// The signing fence enforces the judgement of the replica's own partition. Of that one, only passed fences count here.
 	evidence.Partitions[self].Own = recovery.StateSettled
+	if m.mismatch != nil {
+		evidence.Partitions[m.mismatch.Peer].HasMismatch = true
+	}
 	for _, member := range committee.Members {
 		var states []recovery.State
 		if answer := m.answers[member.Key]; member.Key == m.config.Signer.PublicKey() {
@@ -141,6 +147,14 @@ func (m *recoveryMonitor) followMachine() {
 		m.siblings.broadcastReport(state != recovery.StatePassed)
 		m.updateDecision()
 	}
+}
+
+// setMismatch takes effect with the next pollPartitions.
+func (m *recoveryMonitor) setMismatch(mismatch *engine.StreamMismatch) {
+	if mismatch != nil && m.mismatch == nil {
+		m.config.Logger.Error("certified headers contradict each other; suspending votes", "error", mismatch.Err)
+	}
+	m.mismatch = mismatch
 }
 
 // pollPartitions runs once per maintenance interval.
@@ -194,6 +208,8 @@ func (m *recoveryMonitor) checkVoting() error {
 		return nil
 	}
 	switch partition := m.decision.Partition; {
+	case m.mismatch != nil:
+		return fmt.Errorf(`partition %d: %w: %w: choose a consistent cut with "cairn resume"`, m.config.Partition, ErrPartitionSuspended, m.mismatch.Err)
 	case m.decision.GetAction() == recovery.NeedsGovernance:
 		return fmt.Errorf(`partition %d: %w: partition %d may have lost batches that this one has used: `+
 			`bring back a disk with them, or give them up with "cairn resume"`, m.config.Partition, ErrPartitionSuspended, partition)

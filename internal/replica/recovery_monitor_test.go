@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/recovery"
@@ -81,4 +83,38 @@ func TestSiblingReportKeepsItsEncoding(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, state, decoded.(*siblingReport).state)
 	}
+}
+
+// mismatchedStreams reports a certified mismatch.
+type mismatchedStreams struct {
+	engine.StreamProvider
+	mismatch *engine.StreamMismatch
+}
+
+func (s *mismatchedStreams) Status() engine.StreamStatus {
+	return engine.StreamStatus{Mismatch: s.mismatch}
+}
+
+func TestCertifiedMismatchSuspendsARunningPartition(t *testing.T) {
+	c, _ := launchWithSiblings(t)
+	n, errMismatch := c.nodes[0], errors.New("prefixes conflict")
+	var providers []*mismatchedStreams
+	for _, member := range c.nodes {
+		providers = append(providers, &mismatchedStreams{StreamProvider: member.delivery})
+		member.delivery = providers[len(providers)-1]
+	}
+	isAdvancingAfter := func(mismatch *engine.StreamMismatch) bool {
+		for _, provider := range providers {
+			provider.mismatch = mismatch
+		}
+		c.RunFor(2 * time.Second)
+		height := n.log.NextHeight()
+		return c.RunUntil(3*n.options.Consensus.LongFenceGrace, func() bool { return n.log.NextHeight() > height+1 })
+	}
+
+	require.False(t, isAdvancingAfter(&engine.StreamMismatch{Peer: 1, Err: errMismatch}))
+	require.ErrorIs(t, n.Status().Err, ErrPartitionSuspended)
+	require.ErrorIs(t, n.Status().Err, errMismatch)
+	require.Equal(t, recovery.CauseInconsistentStream, n.Status().RecoveryCause)
+	require.True(t, isAdvancingAfter(nil))
 }

@@ -133,6 +133,7 @@ func (r *Replica) runMaintenance() {
 	}
 	r.acceptOutgoingEpoch()
 	r.pollEpochs()
+	r.recovery.setMismatch(r.Status().Delivery.Mismatch)
 	r.recovery.pollPartitions()
 	r.announceIntactRanges()
 	r.expireArchiveReports()

@@ -121,7 +121,8 @@ func describeLedger(status *replica.Status, now time.Time) *cairnv1.LedgerStatus
 		ChainCount: ledger.ChainCount, OutboxMessages: ledger.OutboxMessages, RebuiltOutboxMessages: ledger.RebuiltOutboxMessages,
 		OldestUndeliveredMs: measureAgeMs(status.Delivery.OldestUndelivered), OldestUncoveredMs: measureAgeMs(ledger.OldestUncovered),
 		UnavailableChainCount: uint64(len(status.UnavailableChains)), SavepointBatchHeight: uint64(ledger.SavepointHeight),
-		OldestSender: uint64(status.Delivery.OldestSender),
+		OldestSender:      uint64(status.Delivery.OldestSender),
+		StreamGapMessages: status.Delivery.GapMessages, FirstStreamGap: status.Delivery.FirstGap,
 	}
 	for _, unavailable := range status.UnavailableChains[:min(len(status.UnavailableChains), maxReportedChains)] {
 		described.UnavailableChains = append(described.UnavailableChains,

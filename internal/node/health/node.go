@@ -148,6 +148,9 @@ func addLedgerCauses(partition *cairnv1.PartitionStatus, addCause func(Kind, str
 		addCause(ChainsStopped, "the log holds batches %d to %d, and keeps those that change a stopped chain until the node restarts or, unless it prunes without an archive, a quorum has run that chain for 2 minutes",
 			partition.Log.GetFirstBatchHeight(), partition.Log.GetLastBatchHeight())
 	}
+	if count := partition.Ledger.GetStreamGapMessages(); count > 0 {
+		addCause(Joining, "the node must still fetch %d unacknowledged messages: %s", count, partition.Ledger.GetFirstStreamGap())
+	}
 	if missing := partition.Log.GetMissingRanges(); len(missing) > 0 {
 		addCause(HistoryMissing, "the node cannot read batches %d to %d (%d ranges in all)", missing[0].FirstBatchHeight, missing[0].LastBatchHeight, len(missing))
 	}

@@ -26,6 +26,14 @@ func TestPublicReasonsOmitWarningsAndFurtherChains(t *testing.T) {
 	require.Equal(t, []string{"outdated_peers: version mix", "partition 0: chain 1 is stopped: EIO"}, listReasons())
 }
 
+func TestStreamGapIsAProblem(t *testing.T) {
+	var problems Problems
+	ledger := &cairnv1.LedgerStatus{StreamGapMessages: 3, FirstStreamGap: "messages 7 to 9 are missing"}
+	problems.AddNode("", &cairnv1.NodeStatus{Partitions: []*cairnv1.PartitionStatus{{Ready: true, Ledger: ledger}}}, nil)
+	require.Len(t, problems, 1)
+	require.Equal(t, []string{"partition 0: the node must still fetch 3 unacknowledged messages: messages 7 to 9 are missing"}, problems[0].Causes)
+}
+
 func TestRestoreHasNoEstimateAtItsStartOrDuringAStall(t *testing.T) {
 	for name, test := range map[string]struct {
 		elapsedMs, stalledMs int64

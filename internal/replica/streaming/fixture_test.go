@@ -63,18 +63,17 @@ type partition struct {
 
 type testNode struct {
 	*partition
-	member     int
-	loop       *eventloop.VirtualLoop
-	verifier   *protocol.Verifier
-	registry   *sources.Registry
-	service    *Service
-	streams    *stream.Set
-	inbox      *inbox.Inbox
-	peers      []v4.Peer
-	tip        *protocol.Certificate
-	isDown     bool
-	mismatches []*stream.MismatchError
-	log        bytes.Buffer
+	member   int
+	loop     *eventloop.VirtualLoop
+	verifier *protocol.Verifier
+	registry *sources.Registry
+	service  *Service
+	streams  *stream.Set
+	inbox    *inbox.Inbox
+	peers    []v4.Peer
+	tip      *protocol.Certificate
+	isDown   bool
+	log      bytes.Buffer
 	// delay is how much later than the others the node applies a batch. It then does not vote.
 	delay time.Duration
 }
@@ -143,7 +142,6 @@ func (n *testNode) start() {
 		GetPeers: func() []v4.Peer { return n.peers }, GetCongestion: func() v4.Congestion { return v4.Congestion{} },
 		CanConsume: func(protocol.ChainID) bool { return !n.isStopped }, GetBatchLimit: func() int { return batchLimit },
 		HasSubscribers: func(protocol.ChainID) bool { return n.hasSubscribers },
-		OnMismatch:     func(mismatch *stream.MismatchError) { n.mismatches = append(n.mismatches, mismatch) },
 		Send:           n.send, Logger: slog.New(slog.NewTextHandler(&n.log, nil)), Rand: n.random, RetryInterval: time.Second,
 	}, n.tip)
 	n.service.SetLeader(n.getKey(n.leader))
@@ -310,7 +308,7 @@ func (c *cluster) requireSettled(timeout time.Duration) {
 			require.True(c.t, slices.EqualFunc(sent, c.partitions[destination].consumed[p.id], func(a, b v4.Message) bool { return a.Equal(&b) }))
 		}
 		for _, n := range p.nodes {
-			require.Empty(c.t, n.mismatches)
+			require.Nil(c.t, n.service.Status().Mismatch)
 		}
 	}
 }

@@ -19,8 +19,10 @@ type repairer struct {
 	member       protocol.PublicKey
 	progressTick int
 	// reported is the first gap of the latest log entry, or the zero Gap.
-	reported     stream.Gap
-	answerCounts map[protocol.PublicKey]int
+	reported stream.Gap
+	// gapMessageCount is the size of all gaps when reported was last compared.
+	gapMessageCount uint64
+	answerCounts    map[protocol.PublicKey]int
 }
 
 func newRepairer(shared *node) *repairer {
@@ -46,7 +48,12 @@ func (r *repairer) runTick() {
 }
 
 func (r *repairer) reportGaps() {
-	switch gaps := r.Streams.ListGaps(); {
+	gaps := r.Streams.ListGaps()
+	r.gapMessageCount = 0
+	for _, gap := range gaps {
+		r.gapMessageCount += gap.Count
+	}
+	switch {
 	case len(gaps) > 0 && gaps[0] != r.reported:
 		r.reported = gaps[0]
 		r.Logger.Warn("the rebuilt streams have gaps; fetching them from other members", "gaps", len(gaps), "first", gaps[0].String())

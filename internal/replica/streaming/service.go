@@ -43,8 +43,6 @@ type Config struct {
 	HasSubscribers func(recipient protocol.ChainID) bool
 	// GetBatchLimit is that of engine.StreamConfig.
 	GetBatchLimit func() int
-	// OnMismatch reports, possibly many times, that the partition must suspend.
-	OnMismatch func(*stream.MismatchError)
 	// Send transmits payload on the delivery lane, to a validator's node for partition. The
 	// receiving node offers it to its sources.Registry, and then to HandleMessage.
 	Send   func(to protocol.PublicKey, partition protocol.PartitionID, payload []byte)
@@ -64,6 +62,8 @@ type Service struct {
 	watch      *watch
 	// hasParkedWork reports that this node leads, and that a chain can consume a parked message.
 	hasParkedWork bool
+	// mismatch is the latest one that a delivery or RecordMismatch has shown, or nil.
+	mismatch *stream.MismatchError
 }
 
 var _ engine.StreamProvider = (*Service)(nil)
@@ -127,14 +127,32 @@ func (s *Service) updateParkedWork() {
 	})
 }
 
-// HandleMessage implements engine.StreamProvider. A certified mismatch goes to Config.OnMismatch, and is no error of the sender.
+// HandleMessage implements engine.StreamProvider. A certified mismatch goes to Status, and is no error of the sender.
 func (s *Service) HandleMessage(from protocol.PublicKey, payload []byte) error {
 	err := s.dispatchMessage(from, payload)
-	if mismatch, isMismatch := errors.AsType[*stream.MismatchError](err); isMismatch {
-		s.node.OnMismatch(mismatch)
+	if s.RecordMismatch(err) {
 		return nil
 	}
 	return err
+}
+
+// RecordMismatch reports whether err wraps a *stream.MismatchError, which Status then has.
+func (s *Service) RecordMismatch(err error) bool {
+	mismatch, isMismatch := errors.AsType[*stream.MismatchError](err)
+	if isMismatch {
+		s.mismatch = mismatch
+	}
+	return isMismatch
+}
+
+// describeMismatch keeps a mismatch until a recovery discards the other partition's header. One that discards this
+// partition's header replaces the Service.
+func (s *Service) describeMismatch() *engine.StreamMismatch {
+	if s.mismatch == nil || s.node.Verifier.CheckBatchRetained(&s.mismatch.Peer) != nil ||
+		s.mismatch.Peer.Generation < s.node.Verifier.LatestEpoch().Generation {
+		return nil
+	}
+	return &engine.StreamMismatch{Peer: s.mismatch.Peer.Partition, Err: s.mismatch}
 }
 
 func (s *Service) dispatchMessage(from protocol.PublicKey, payload []byte) error {
@@ -234,6 +252,10 @@ func (s *Service) FindRetentionFloor() protocol.BatchHeight { return math.MaxUin
 func (s *Service) Status() engine.StreamStatus {
 	status := engine.StreamStatus{
 		Substitutions: s.subscriber.substitutionCount, Suspicions: s.watch.suspicionCount, CertificateFetches: s.CountRequests(),
+		GapMessages: s.repairer.gapMessageCount, Mismatch: s.describeMismatch(),
+	}
+	if status.GapMessages > 0 {
+		status.FirstGap = s.repairer.reported.String()
 	}
 	overdueTime := protocol.NewTimestamp(s.node.Loop.Now().Add(-s.node.RetryInterval))
 	for partition := range s.node.countPartitions() {

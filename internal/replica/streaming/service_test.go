@@ -157,12 +157,15 @@ func TestADroppedMessageIsReportedAndStillArrives(t *testing.T) {
 		joiner := source.nodes[destination.leader]
 		joiner.rejoin(func(message v4.Message) bool { return message.Sequence != 42 })
 		require.Contains(t, joiner.log.String(), "messages 42 to 42 of the stream to partition 1 are missing")
+		require.EqualValues(t, 1, joiner.service.Status().GapMessages)
+		require.Contains(t, joiner.service.Status().FirstGap, "messages 42 to 42")
 		c.scheduler.RunFor(100 * time.Millisecond)
 		require.Equal(t, !canFetch, joiner.streams.HasGap())
 		destination.isHalted = false
 		c.requireSettled(time.Second)
 		c.scheduler.RunFor(time.Second)
 		require.Contains(t, joiner.log.String(), "the streams match their certified accumulators")
+		require.Zero(t, joiner.service.Status().GapMessages)
 	}
 }
 
@@ -323,11 +326,20 @@ func TestEveryNodeOfBothEndsFindsARollback(t *testing.T) {
 	source.pay(destination, 30)
 	c.scheduler.RunFor(1200 * time.Millisecond)
 	for member := range memberCount {
-		require.NotEmpty(t, source.nodes[member].mismatches)
-		require.NotEmpty(t, destination.nodes[member].mismatches)
-		require.Empty(t, c.partitions[2].nodes[member].mismatches)
+		require.Equal(t, destination.id, source.nodes[member].service.Status().Mismatch.Peer)
+		require.Equal(t, source.id, destination.nodes[member].service.Status().Mismatch.Peer)
+		require.Nil(t, c.partitions[2].nodes[member].service.Status().Mismatch)
 	}
 	require.Len(t, destination.consumed[source.id], 10)
+
+	n := destination.nodes[0]
+	source.isHalted = true
+	c.shouldDrop = func(_, _ *testNode, _ []byte) bool { return true }
+	c.scheduler.RunFor(10 * time.Second)
+	require.NotNil(t, n.service.Status().Mismatch, "silence ends no mismatch")
+	now := protocol.NewTimestamp(c.scheduler.Now())
+	n.verifier.AcceptResumeStatement(&protocol.ResumeStatement{Batches: []protocol.KnownBatch{{Partition: source.id}}, NotBefore: now, NotAfter: now})
+	require.Nil(t, n.service.Status().Mismatch)
 }
 
 func TestMalformedAndUnsolicitedPayloadsHaveNoEffect(t *testing.T) {

@@ -1020,9 +1020,13 @@ type LedgerStatus struct {
 	// The latest batch whose manifest and snapshots are durable in the store.
 	SavepointBatchHeight uint64 `protobuf:"varint,8,opt,name=savepoint_batch_height,json=savepointBatchHeight,proto3" json:"savepoint_batch_height,omitempty"`
 	// The sender of the oldest undelivered message, if oldest_undelivered_ms is not 0.
-	OldestSender  uint64 `protobuf:"varint,20,opt,name=oldest_sender,json=oldestSender,proto3" json:"oldest_sender,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OldestSender uint64 `protobuf:"varint,20,opt,name=oldest_sender,json=oldestSender,proto3" json:"oldest_sender,omitempty"`
+	// From protocol version 4: the unacknowledged messages that the node lacks after a restore, and must fetch.
+	StreamGapMessages uint64 `protobuf:"varint,30,opt,name=stream_gap_messages,json=streamGapMessages,proto3" json:"stream_gap_messages,omitempty"`
+	// A description of the first range of those, if there is one.
+	FirstStreamGap string `protobuf:"bytes,31,opt,name=first_stream_gap,json=firstStreamGap,proto3" json:"first_stream_gap,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LedgerStatus) Reset() {
@@ -1116,6 +1120,20 @@ func (x *LedgerStatus) GetOldestSender() uint64 {
 		return x.OldestSender
 	}
 	return 0
+}
+
+func (x *LedgerStatus) GetStreamGapMessages() uint64 {
+	if x != nil {
+		return x.StreamGapMessages
+	}
+	return 0
+}
+
+func (x *LedgerStatus) GetFirstStreamGap() string {
+	if x != nil {
+		return x.FirstStreamGap
+	}
+	return ""
 }
 
 // UnavailableChain is a chain that the node neither serves nor signs for.
@@ -1689,7 +1707,7 @@ const file_cairn_v1_status_proto_rawDesc = "" +
 	"\requivocations\x18\r \x01(\x04R\requivocations\x12#\n" +
 	"\rhas_withdrawn\x18\x1e \x01(\bR\fhasWithdrawn\x12\x1f\n" +
 	"\vinactive_ms\x18) \x01(\x03R\n" +
-	"inactiveMs\"\xd2\x03\n" +
+	"inactiveMs\"\xac\x04\n" +
 	"\fLedgerStatus\x12\x1f\n" +
 	"\vchain_count\x18\x01 \x01(\x04R\n" +
 	"chainCount\x12'\n" +
@@ -1700,7 +1718,9 @@ const file_cairn_v1_status_proto_rawDesc = "" +
 	"\x17unavailable_chain_count\x18\x06 \x01(\x04R\x15unavailableChainCount\x12I\n" +
 	"\x12unavailable_chains\x18\a \x03(\v2\x1a.cairn.v1.UnavailableChainR\x11unavailableChains\x124\n" +
 	"\x16savepoint_batch_height\x18\b \x01(\x04R\x14savepointBatchHeight\x12#\n" +
-	"\roldest_sender\x18\x14 \x01(\x04R\foldestSender\"T\n" +
+	"\roldest_sender\x18\x14 \x01(\x04R\foldestSender\x12.\n" +
+	"\x13stream_gap_messages\x18\x1e \x01(\x04R\x11streamGapMessages\x12(\n" +
+	"\x10first_stream_gap\x18\x1f \x01(\tR\x0efirstStreamGap\"T\n" +
 	"\x10UnavailableChain\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x14\n" +

@@ -11,8 +11,9 @@ import (
 // of one. Messages may have been lost or duplicated, so both partitions must suspend. No faulty minority can cause it.
 type MismatchError struct {
 	Source, Destination protocol.PartitionID
-	// OwnHeight and PeerHeight are the heights of the headers of this node's partition and of the other end.
-	OwnHeight, PeerHeight protocol.BatchHeight
+	// OwnHeight is the height of the header of this node's partition, and Peer is the header of the other end.
+	OwnHeight protocol.BatchHeight
+	Peer      protocol.Header
 	// SourcePrefix is what the source has sent or taken as acknowledged. DestinationPrefix is what the
 	// destination has consumed. A prefix that no header states has only its Length and Root.
 	SourcePrefix, DestinationPrefix v4.Prefix
@@ -21,7 +22,7 @@ type MismatchError struct {
 func (e *MismatchError) Error() string {
 	return fmt.Sprintf("certified prefixes of the stream from partition %d to %d conflict: the source has %s, and the destination "+
 		"has consumed %s (own batch %d, batch %d of the other end)", e.Source, e.Destination,
-		formatPrefix(&e.SourcePrefix), formatPrefix(&e.DestinationPrefix), e.OwnHeight, e.PeerHeight)
+		formatPrefix(&e.SourcePrefix), formatPrefix(&e.DestinationPrefix), e.OwnHeight, e.Peer.Height)
 }
 
 // statement is a prefix with the timestamp of the header that certifies it.
@@ -67,10 +68,10 @@ func (s *Set) findMismatch(proof *StateProof, tip *protocol.Header) *MismatchErr
 }
 
 func (s *Set) newIncomingMismatch(source, tip *protocol.Header, sent v4.Prefix) *MismatchError {
-	return &MismatchError{source.Partition, s.partition, tip.Height, source.Height, sent, s.states[source.Partition].Consumed}
+	return &MismatchError{source.Partition, s.partition, tip.Height, *source, sent, s.states[source.Partition].Consumed}
 }
 
 func (s *Set) newOutgoingMismatch(destination *StateProof, tip *protocol.Header, sent v4.Prefix) *MismatchError {
 	header := &destination.Certificate.Header
-	return &MismatchError{s.partition, header.Partition, tip.Height, header.Height, sent, destination.State.Consumed}
+	return &MismatchError{s.partition, header.Partition, tip.Height, *header, sent, destination.State.Consumed}
 }
