@@ -65,6 +65,11 @@ var mutations = []mutation{
 		chainDirectory, "TestDuplicateDeliveryIsCreditedOnce", `the payment must be credited once`,
 	},
 	{
+		"a listed signature counts for another key or signature",
+		Substitution{replicaDirectory, ` && j\.checks\[index\] == check`, ``},
+		replicaDirectory, "TestVerdictDependsOnTheExecutedSignatureAndNotOnTheListedOne", `Expected error with "invalid signature" in chain but got nil`,
+	},
+	{
 		"no signature check of a chain that is repaired before the vote",
 		Substitution{replicaDirectory, `errors\.Join\(r\.signatures\.verifyRequests\(requests\)\.\.\.\) == nil`, `${0} || true`},
 		replicaDirectory, "TestChainThatIsRepairedBeforeTheVoteNeedsValidSignatures", `a forged payment was certified`,
