@@ -132,3 +132,13 @@ func (s *semaphore) grantAndUnlock() {
 	s.mutex.Unlock()
 	grant()
 }
+
+// AcquireDownloadSlot calls grant, from any goroutine, once a request fits the node's memory and window. Lower ranks come first.
+func (b *Budget) AcquireDownloadSlot(rank int, grant func()) { b.downloads.acquireSlot(rank, grant) }
+
+// ReleaseDownloadSlot ends a slot of AcquireDownloadSlot.
+func (b *Budget) ReleaseDownloadSlot() { b.downloads.releaseSlot() }
+
+// AddPendingBytes changes the expected size of the awaited responses, which the window bounds, and returns it.
+// ReleaseDownloadSlot must follow a decrease.
+func (b *Budget) AddPendingBytes(change int) int { return int(b.pendingBytes.Add(int64(change))) }

@@ -91,6 +91,8 @@ type Config struct {
 	Logger    *slog.Logger
 	Rand      *rand.Rand
 	Options   Options
+	// NewTransfer, if set, replaces the download of versions 1 to 3.
+	NewTransfer func(*Attempt) Transfer
 }
 
 // Progress describes the latest restore.

@@ -18,14 +18,10 @@ type download struct {
 	service *Service
 	planner planner
 	// pivot is nil for the repair of one chain or of the manifest.
-	pivot       *protocol.Header
-	repairLease leaseRequest
-	// canRefuse lets a download with minRefusalSources continue without the chains that no source serves.
-	canRefuse         bool
-	minRefusalSources int
-	// maxSilentSources silent sources do not prevent a refusal, even if the others are no majority.
-	maxSilentSources int
-	isPreliminary    bool
+	pivot         *protocol.Header
+	repairLease   leaseRequest
+	refusal       RefusalRule
+	isPreliminary bool
 	// filterRoots, if set, replaces the items that the next round discovers. It runs outside the loop.
 	filterRoots func([]item) ([]item, error)
 	sources     []*source
@@ -58,7 +54,7 @@ func (s *Service) newDownload(pivot *protocol.Header, sources []protocol.PublicK
 		store: s.config.Store, flow: s.config.Budget.flow, chunkBytes: min(s.config.Options.ChunkBytes, maxResponseBytes),
 	}}
 	for _, key := range sources {
-		d.addSource(key)
+		d.AddSource(key)
 	}
 	return d
 }
@@ -103,7 +99,7 @@ func (d *download) retryItems(items []item, failedSources []*source) {
 		d.unfinishedCount++
 	case d.isPivotExpired():
 		d.finishFetch(fmt.Errorf("%w: most sources have dropped the pivot", ErrNoSource))
-	case items[0].kind == itemManifestPage || !d.canRefuse || len(d.sources) < d.minRefusalSources:
+	case items[0].kind == itemManifestPage || !d.refusal.AllowsRefusal(len(d.sources)):
 		d.finishFetch(fmt.Errorf("%w: %s", ErrNoSource, &items[0]))
 	default:
 		for index := range items {

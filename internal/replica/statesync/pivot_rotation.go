@@ -29,14 +29,14 @@ type sourceHistory struct {
 	latestTimeout   time.Time
 }
 
-func (h *sourceHistory) recordFailure(sources []*source) {
+func (h *sourceHistory) recordFailure(sources []protocol.PublicKey) {
 	if h.latestFailures == nil {
 		h.latestFailures, h.failureCounts = map[protocol.PublicKey]int{}, map[protocol.PublicKey]int{}
 	}
 	h.failureCount++
 	for _, failed := range sources {
-		h.latestFailures[failed.key] = h.failureCount
-		h.failureCounts[failed.key]++
+		h.latestFailures[failed] = h.failureCount
+		h.failureCounts[failed]++
 	}
 }
 
@@ -45,14 +45,14 @@ func (h *sourceHistory) hasAwaitedSource(sources []protocol.PublicKey) bool {
 	return slices.ContainsFunc(sources, func(key protocol.PublicKey) bool { return h.failureCounts[key] < maxAwaitedAttempts })
 }
 
-func (h *sourceHistory) recordTimeout(sources []*source, now time.Time) {
+func (h *sourceHistory) recordTimeout(sources []protocol.PublicKey, now time.Time) {
 	h.latestTimeout, h.timedOutSources = now, nil
 	if h.timeoutCounts == nil {
 		h.timeoutCounts = map[protocol.PublicKey]int{}
 	}
 	for _, slow := range sources {
-		h.timeoutCounts[slow.key]++
-		h.timedOutSources = append(h.timedOutSources, slow.key)
+		h.timeoutCounts[slow]++
+		h.timedOutSources = append(h.timedOutSources, slow)
 	}
 }
 
@@ -61,10 +61,10 @@ func (h *sourceHistory) hasRecentTimeout(now time.Time) bool {
 	return now.Sub(h.latestTimeout).Abs() < minPivotTimeout && h.hasAwaitedSource(h.timedOutSources)
 }
 
-func (h *sourceHistory) computeTimeout(sources []*source) time.Duration {
+func (h *sourceHistory) computeTimeout(sources []protocol.PublicKey) time.Duration {
 	timeoutCount := 0
 	for _, known := range sources {
-		timeoutCount = max(timeoutCount, h.timeoutCounts[known.key])
+		timeoutCount = max(timeoutCount, h.timeoutCounts[known])
 	}
 	return minPivotTimeout << min(timeoutCount, maxTimeoutDoublings)
 }

@@ -110,7 +110,7 @@ func (s *Service) scheduleLeaseRenewal() {
 		return
 	}
 	s.isRenewalScheduled = true
-	s.config.Loop.Schedule(s.config.Options.leaseDuration/5, func() {
+	s.config.Loop.Schedule(s.config.Options.GetRenewalInterval(), func() {
 		s.isRenewalScheduled = false
 		if len(s.repairs) > 0 && !s.closed {
 			request := s.repairs[0].getLease()

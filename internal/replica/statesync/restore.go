@@ -36,7 +36,9 @@ type restore struct {
 	candidates []*candidate
 	// responders lists the peers that answered the latest poll of the search, even with no pivot.
 	responders []protocol.PublicKey
-	// download is nil during the search.
+	// pivot and transfer are nil during the search. download is transfer, unless Config.NewTransfer has made that.
+	pivot    *protocol.Header
+	transfer Transfer
 	download *download
 	// isRetry makes the search last a full poll even if every peer has answered.
 	isRetry        bool
@@ -65,7 +67,7 @@ func (s *Service) Restore(callbacks RestoreCallbacks) {
 	if s.restore == nil {
 		s.progress.StartTime = s.config.Loop.Now()
 	}
-	s.restore = &restore{callbacks: callbacks, isAwaitingSlot: true, mayDefer: len(s.config.Store.ListSavepoints()) == 0}
+	s.restore = &restore{callbacks: callbacks, isAwaitingSlot: true, mayDefer: s.mayUseLatePivot()}
 	if s.restore.mayDefer {
 		s.config.Budget.preliminary.addPartition(s.config.Partition)
 		if !s.isSendingNotices {
@@ -79,12 +81,12 @@ func (s *Service) Restore(callbacks RestoreCallbacks) {
 func (s *Service) IsAwaitingSlot() bool { return s.restore != nil && s.restore.isAwaitingSlot }
 
 // IsSearching reports whether a restore has yet to choose its pivot.
-func (s *Service) IsSearching() bool { return s.restore != nil && s.restore.download == nil }
+func (s *Service) IsSearching() bool { return s.restore != nil && s.restore.transfer == nil }
 
 // CancelRestore ends the current restore, if any, without a callback.
 func (s *Service) CancelRestore() {
-	if s.restore != nil && s.restore.download != nil {
-		s.restore.download.isStopped = true
+	if s.restore != nil && s.restore.transfer != nil {
+		s.restore.transfer.Stop()
 	}
 	s.restore = nil
 	s.config.Budget.preliminary.removePartition(s.config.Partition)
@@ -97,17 +99,13 @@ func (s *Service) pollOffers(attempt *restore, delay time.Duration) {
 	if s.restore != attempt {
 		return
 	}
-	if attempt.download == nil {
+	if attempt.transfer == nil {
 		s.choosePivot(attempt)
 	} else if s.abandonMinorityPivot(attempt) {
 		return
 	}
-	var request leaseRequest
-	if attempt.download != nil {
-		request = newLeaseRequest(attempt.download.pivot)
-	}
-	s.broadcastPayload(request.AppendTo([]byte{kindOfferRequest}))
-	s.config.Loop.Schedule(delay, func() { s.pollOffers(attempt, min(2*delay, s.config.Options.leaseDuration/5)) })
+	s.RequestLeases(attempt.pivot)
+	s.config.Loop.Schedule(delay, func() { s.pollOffers(attempt, min(2*delay, s.config.Options.GetRenewalInterval())) })
 }
 
 func (s *Service) handleOffer(from protocol.PublicKey, offered *offer) {
@@ -118,16 +116,16 @@ func (s *Service) handleOffer(from protocol.PublicKey, offered *offer) {
 		s.restore.responders = append(s.restore.responders, from)
 	}
 	for index := range offered.pivots {
-		switch pivot, d := &offered.pivots[index], s.restore.download; {
+		switch pivot, d := &offered.pivots[index], s.restore.transfer; {
 		case pivot.Header.Partition != s.config.Partition:
-		case d == nil || pivot.Header != *d.pivot:
+		case d == nil || pivot.Header != *s.restore.pivot:
 			s.restore.addCandidate(from, pivot)
 		default:
-			d.addSource(from)
-			s.progress.SourceCount = len(d.sources)
+			d.AddSource(from)
+			s.progress.SourceCount = len(d.ListSources())
 		}
 	}
-	if attempt := s.restore; attempt.download == nil && !attempt.isRetry && len(attempt.responders) >= len(s.config.Sender.ListPeers()) {
+	if attempt := s.restore; attempt.transfer == nil && !attempt.isRetry && len(attempt.responders) >= len(s.config.Sender.ListPeers()) {
 		s.choosePivot(attempt)
 	}
 }
@@ -173,26 +171,26 @@ func (s *Service) computeSourceThreshold(mostSources int) int {
 // the pivot. The first offers can all come from faulty peers, which could then serve as slowly as they like.
 // Correct holders can be too few to outrank it, so after a timeout any other peer's offer suffices.
 func (s *Service) abandonMinorityPivot(attempt *restore) bool {
-	d, candidates := attempt.download, attempt.candidates
+	sources, candidates := attempt.transfer.ListSources(), attempt.candidates
 	attempt.candidates = nil
-	if !d.isActive() || d.unfinishedCount == 0 {
-		return false // No peer delays the current step.
+	if !attempt.transfer.IsAwaitingPeers() {
+		return false
 	}
 	isAuthentic := func(pivot *protocol.Certificate) bool { return s.isPivotAuthentic(attempt, pivot) }
-	timeout := attempt.history.computeTimeout(d.sources)
-	isTimedOut := s.mayAllBeFaulty(len(d.sources)) && s.config.Loop.Now().Sub(attempt.pivotTime) >= timeout
+	timeout := attempt.history.computeTimeout(sources)
+	isTimedOut := s.mayAllBeFaulty(len(sources)) && s.config.Loop.Now().Sub(attempt.pivotTime) >= timeout
 	for _, offered := range candidates {
 		count := len(offered.sources)
-		isOutranked := count > s.getCommitteeFaultLimit() && len(d.sources) < s.computeSourceThreshold(count)
-		hasOtherSource := slices.ContainsFunc(offered.sources, func(key protocol.PublicKey) bool { return !d.hasSource(key) })
+		isOutranked := count > s.getCommitteeFaultLimit() && len(sources) < s.computeSourceThreshold(count)
+		hasOtherSource := slices.ContainsFunc(offered.sources, func(key protocol.PublicKey) bool { return !slices.Contains(sources, key) })
 		if (isOutranked || isTimedOut && hasOtherSource) &&
 			attempt.callbacks.IsAcceptable(offered.certificates[0]) && slices.ContainsFunc(offered.certificates, isAuthentic) {
-			err := fmt.Errorf("%w: the pivot has %d sources, and batch %d has %d", ErrNoSource, len(d.sources), offered.header.Height, count)
+			err := fmt.Errorf("%w: the pivot has %d sources, and batch %d has %d", ErrNoSource, len(sources), offered.header.Height, count)
 			if isTimedOut {
-				attempt.history.recordTimeout(d.sources, s.config.Loop.Now())
+				attempt.history.recordTimeout(sources, s.config.Loop.Now())
 				err = fmt.Errorf("%w; the download has exceeded its timeout of %s", err, timeout)
 			}
-			d.finishFetch(err)
+			attempt.transfer.Abandon(err)
 			return true
 		}
 	}
@@ -225,22 +223,21 @@ func (s *Service) choosePivot(attempt *restore) {
 	for index, offered := range candidates {
 		for _, pivot := range offered.certificates {
 			if s.isPivotAuthentic(attempt, pivot) {
-				attempt.download = s.newDownload(&offered.header, offered.sources)
-				attempt.download.canRefuse, s.latestDownload = canRefuse, attempt.download
-				attempt.pivotTime = s.config.Loop.Now()
+				rule := RefusalRule{CanRefuse: canRefuse}
+				attempt.pivot, attempt.pivotTime = &offered.header, s.config.Loop.Now()
 				// A full poll may find a pivot with more sources, and a pivot that was passed over may have every chain.
 				hasPassedOver := slices.ContainsFunc(candidates[index+1:], func(other *candidate) bool {
 					return slices.Index(ranked, other) < slices.Index(ranked, offered) && attempt.history.hasAwaitedSource(other.sources)
 				})
 				if !attempt.isRetry || hasPassedOver || attempt.history.hasRecentTimeout(attempt.pivotTime) {
-					attempt.download.minRefusalSources = s.getFaultLimit() + 1
+					rule.MinSources = s.getFaultLimit() + 1
 				}
 				if !attempt.history.hasAwaitedSource(offered.sources) {
-					attempt.download.maxSilentSources = max(s.getCommitteeFaultLimit(), 1)
+					rule.MaxSilentSources = max(s.getCommitteeFaultLimit(), 1)
 				}
 				s.stopRepairs()
 				s.progress.PivotHeight, s.progress.SourceCount = pivot.Header.Height, len(offered.sources)
-				s.downloadPivot(attempt, pivot, attempt.mayDefer && s.mayDeferPivot(&pivot.Header, mostSources))
+				s.startTransfer(attempt, pivot, offered.sources, rule, mostSources)
 				return
 			}
 		}
@@ -344,9 +341,9 @@ func (s *Service) finishRestore(attempt *restore, err error) {
 	s.config.Budget.preliminary.removePartition(s.config.Partition)
 	switch {
 	case errors.Is(err, ErrNoSource):
-		s.config.Logger.Warn("choosing another pivot", "pivot", attempt.download.pivot.Height, "error", err)
+		s.config.Logger.Warn("choosing another pivot", "pivot", attempt.pivot.Height, "error", err)
 		// The longer wait lets more peers answer, and bounds the rate of attempts.
-		attempt.history.recordFailure(attempt.download.sources)
+		attempt.history.recordFailure(attempt.transfer.ListSources())
 		s.restore = &restore{callbacks: attempt.callbacks, isRetry: true, history: attempt.history}
 		s.pollOffers(s.restore, minChunkTimeout)
 	default:

@@ -60,33 +60,44 @@ func (s *Service) renewLease(holder protocol.PublicKey, request leaseRequest) *s
 	return savepoints[index]
 }
 
-// handleChunkRequest serves requests in order of arrival, except that those of a
-// peer with more than maxSourceRequests come last, so that it cannot starve the others.
-// A request waits in its encoded form, which can be a sixtieth of the decoded one.
 func (s *Service) handleChunkRequest(from protocol.PublicKey, encoded []byte) error {
-	queued := &s.config.Budget.queuedRequests
-	if s.closed || s.servedChunks[from] >= maxQueuedRequests || !queued.reserveBytes(from, len(encoded)) {
+	return s.ServeRequest(from, encoded, func(encoded []byte) (func() []byte, error) {
+		request, err := codec.Decode[chunkRequest](encoded)
+		if err != nil {
+			return nil, err
+		}
+		holdsPivot := s.renewLease(from, request.lease) != nil
+		return func() []byte {
+			var decoded chunkRequest
+			decoded.Decode(codec.NewReader(encoded))
+			return s.readChunk(&decoded, holdsPivot)
+		}, nil
+	})
+}
+
+// ServeRequest drops a request if too many of that peer wait. Otherwise it passes a copy to admit, and later sends the
+// payload that admit's result, which runs outside the loop, returns. It returns the error of admit.
+//
+// It serves requests in order of arrival, except that those of a peer with more than maxSourceRequests come last, so
+// that it cannot starve the others. A request should wait in its encoded form, which can be a sixtieth of the decoded one.
+func (s *Service) ServeRequest(from protocol.PublicKey, encoded []byte, admit func(encoded []byte) (func() []byte, error)) error {
+	queued, requestBytes := &s.config.Budget.queuedRequests, len(encoded)
+	if s.closed || s.servedChunks[from] >= maxQueuedRequests || !queued.reserveBytes(from, requestBytes) {
 		return nil
 	}
-	request, err := codec.Decode[chunkRequest](encoded)
+	readResponse, err := admit(slices.Clone(encoded)) // The transport's buffer can be larger.
 	if err != nil {
-		queued.releaseBytes(from, len(encoded))
+		queued.releaseBytes(from, requestBytes)
 		return err
 	}
-	encoded = slices.Clone(encoded) // The transport's buffer can be larger.
 	s.servedChunks[from]++
-	holdsPivot := s.renewLease(from, request.lease) != nil
 	loop, uploads := s.config.Loop, &s.config.Budget.uploads
 	uploads.acquireSlot(max(s.servedChunks[from], maxSourceRequests), func() {
 		loop.Post(func() {
 			start := loop.Now()
 			var payload []byte
-			loop.Offload(func() {
-				var decoded chunkRequest
-				decoded.Decode(codec.NewReader(encoded))
-				payload = s.readChunk(&decoded, holdsPivot)
-			}, func() {
-				queued.releaseBytes(from, len(encoded))
+			loop.Offload(func() { payload = readResponse() }, func() {
+				queued.releaseBytes(from, requestBytes)
 				s.servedChunks[from]--
 				s.sendPayload(from, payload)
 				loop.Schedule(start.Add(s.computeServeInterval(len(payload))).Sub(loop.Now()), uploads.releaseSlot)

@@ -30,7 +30,8 @@ func (d *download) hasSource(key protocol.PublicKey) bool {
 	return slices.ContainsFunc(d.sources, func(known *source) bool { return known.key == key })
 }
 
-func (d *download) addSource(key protocol.PublicKey) {
+// AddSource implements Transfer.
+func (d *download) AddSource(key protocol.PublicKey) {
 	if !d.hasSource(key) {
 		d.sources = append(d.sources, &source{key: key})
 		d.requestChunks()
@@ -97,8 +98,7 @@ func (d *download) isMajority(sourceCount int) bool { return 2*sourceCount > len
 // areSourcesExhausted reports whether to abandon the items that failedSources did
 // not serve. A silent minority must not block a refusal, and so delay all other chains.
 func (d *download) areSourcesExhausted(failedSources []*source) bool {
-	failedCount := len(failedSources)
-	return (d.isMajority(failedCount) || failedCount > 0 && len(d.sources)-failedCount <= d.maxSilentSources) &&
+	return d.refusal.HaveEnoughFailed(len(failedSources), len(d.sources)) &&
 		!slices.ContainsFunc(d.sources, func(known *source) bool { return !known.isSilent && !slices.Contains(failedSources, known) })
 }
 
