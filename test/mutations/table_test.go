@@ -118,7 +118,7 @@ var mutations = []mutation{
 	},
 	{
 		"another validator's error is passed on",
-		Substitution{"internal/node/api", `if _, isProven := errors\.AsType\[provenError\]\(err\); isProven \{`, `if !cairnv1.ConvertError(err).Retryable {`},
+		Substitution{"internal/node/api", `; isProven \{`, `; isProven || !cairnv1.ConvertError(err).Retryable {`},
 		"internal/node/api", "TestDenialOfEveryMemberIsNotPassedOn", `Not equal`,
 	},
 	{
