@@ -27,3 +27,9 @@ func (p *PartitionStore) SavePages(height protocol.BatchHeight, added []Item, re
 func (s *Store) DrawChainSave(chain protocol.ChainID) fault.WriteOutcome {
 	return s.faults.DrawChainSave(chain)
 }
+
+// HasSameMap reports whether k and other, which are results of LocatePage, belong to one map.
+func (k Key) HasSameMap(other Key) bool {
+	const mapPrefixBytes = keyPrefixBytes + 8 + 1
+	return [mapPrefixBytes]byte(k[:]) == [mapPrefixBytes]byte(other[:])
+}

@@ -1,6 +1,7 @@
 package versions
 
 import (
+	"github.com/corvane-pay/cairn/internal/engine/v4/rejoin"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/delivery"
 	"github.com/corvane-pay/cairn/internal/replica/statesync"
@@ -21,5 +22,21 @@ type SnapshotInterceptor interface {
 
 // NewSnapshotInterceptor passes each served item to alterItem, which may modify it. chain is nil for an item of no single chain.
 func NewSnapshotInterceptor(alterItem func(chain *protocol.ChainID, item []byte)) SnapshotInterceptor {
-	return statesync.NewInterceptor(alterItem)
+	return interceptorList{statesync.NewInterceptor(alterItem), rejoin.NewInterceptor(alterItem)}
+}
+
+// interceptorList has one interceptor for each wire format. Each ignores the messages of the others.
+type interceptorList []SnapshotInterceptor
+
+func (l interceptorList) RecordRequest(from protocol.PublicKey, partition protocol.PartitionID, payload []byte) {
+	for _, interceptor := range l {
+		interceptor.RecordRequest(from, partition, payload)
+	}
+}
+
+func (l interceptorList) AlterResponse(to protocol.PublicKey, partition protocol.PartitionID, payload []byte) []byte {
+	for _, interceptor := range l {
+		payload = interceptor.AlterResponse(to, partition, payload)
+	}
+	return payload
 }

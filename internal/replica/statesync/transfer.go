@@ -108,3 +108,6 @@ func (d *download) Abandon(err error) { d.finishFetch(err) }
 
 // Stop implements Transfer.
 func (d *download) Stop() { d.isStopped = true }
+
+// GetProgress returns Attempt.Progress, in which a repair counts its downloads too.
+func (s *Service) GetProgress() *Progress { return &s.progress }

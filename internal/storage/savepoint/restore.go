@@ -10,6 +10,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/ledger/v4/manifest"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/pieces"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
@@ -78,8 +79,13 @@ func (r *Restore) findRun(chain protocol.ChainID) int {
 // AddChain implements pieces.Sink. It keeps the chain in memory until Finish, and does not block.
 func (r *Restore) AddChain(entry *pieces.Entry) { r.laterChains.AddChain(entry) }
 
-// OmitChain lists as unsaved a chain that only a peer can supply. It does not block.
-func (r *Restore) OmitChain(leaf manifest.Leaf) { r.laterChains.OmitChain(leaf, 0) }
+// OmitChain lists a chain as unsaved. stored, if not nil, becomes the result of Lease.ReadStoredSnapshot. It does not block.
+func (r *Restore) OmitChain(unsaved Unsaved, stored *v4.Snapshot) {
+	if stored != nil {
+		r.laterChains.AddSnapshot(stored, new(stored.ComputeCheckpoint()).ComputeLeaf())
+	}
+	r.laterChains.OmitChain(unsaved.Leaf, unsaved.ReplayFrom)
+}
 
 // AddSegment writes a segment of the outcome log. Segments can come in any order.
 func (r *Restore) AddSegment(number uint64, data []byte) error {

@@ -111,3 +111,12 @@ func decodeFile(content []byte) (*Savepoint, []tableRef, error) {
 	}
 	return s, references, nil
 }
+
+// FindUnsaved returns the element of Unsaved for chain.
+func (s *Savepoint) FindUnsaved(chain protocol.ChainID) (unsaved Unsaved, found bool) {
+	index, found := findUnsaved(s.Unsaved, chain)
+	if !found {
+		return Unsaved{}, false
+	}
+	return s.Unsaved[index], true
+}

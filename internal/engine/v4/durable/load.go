@@ -80,11 +80,16 @@ func (l *Loader) visitChain(_ rows.Slot, snapshot *v4.Snapshot) {
 	l.newRoots = append(l.newRoots, MapRoot{RecordsOf(snapshot.Chain), snapshot.Extension.Records})
 }
 
-// TakeRoots returns the records of the chains that were loaded since its previous call.
-func (l *Loader) TakeRoots() (roots []MapRoot) {
+// TakeRoots returns, in the order of their loading, the records of the chains in a range that no earlier call has returned.
+func (l *Loader) TakeRoots(chains manifest.Range) (roots []MapRoot) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	roots, l.newRoots = l.newRoots, nil
+	l.newRoots = slices.DeleteFunc(l.newRoots, func(root MapRoot) bool {
+		if chains.Contains(root.ID.chain) {
+			roots = append(roots, root)
+		}
+		return chains.Contains(root.ID.chain)
+	})
 	return roots
 }
 

@@ -1,7 +1,6 @@
 package partition
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"sync"
@@ -15,6 +14,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/multihash"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 )
 
@@ -69,26 +69,50 @@ func NewRestorer(config Config, pivot *protocol.Header, record []byte) (*Restore
 	return r, nil
 }
 
-func (r *Restorer) openRecord(record []byte) (err error) {
-	p, parameters := r.partition, &r.partition.config.Network.Parameters
+// VerifySavepointRecord checks all of a result of AppendSavepointRecord against a certified pivot, and returns the
+// state in it, which names the pages that NewRestorer will read. The error wraps ErrInvalidSnapshot.
+func VerifySavepointRecord(network *protocol.Network, pivot *protocol.Header, record []byte) (v4.PartitionState, error) {
+	verified, err := verifyRecord(&network.Parameters, pivot, record)
+	return verified.state, err
+}
+
+type savepointRecord struct {
+	state     v4.PartitionState
+	frontiers []byte
+	outcomes  *outcomes.Loader
+}
+
+func verifyRecord(parameters *protocol.Parameters, pivot *protocol.Header, record []byte) (verified savepointRecord, err error) {
 	reader := codec.NewReader(record)
-	p.state.Decode(reader)
-	frontiers := reader.ReadBytes(stream.MaxSnapshotBytes)
+	verified.state.Decode(reader)
+	verified.frontiers = reader.ReadBytes(stream.MaxSnapshotBytes)
 	outline := reader.ReadBytes(maxOutlineBytes)
-	if err := reader.Finish(); err != nil {
-		return fmt.Errorf("%w: %w", ErrInvalidSnapshot, err)
+	if hash := verified.state.ComputeHash(); hash != pivot.StateHash {
+		reader.Failf("the partition's state has hash %s, expected %s", hash, pivot.StateHash)
 	}
-	if hash := p.state.ComputeHash(); hash != p.header.StateHash {
-		return fmt.Errorf("%w: the partition's state has hash %s, expected %s", ErrInvalidSnapshot, hash, p.header.StateHash)
+	err = reader.Finish()
+	if err == nil {
+		_, err = stream.NewRebuilder(parameters, pivot, verified.frontiers, merkle.Ref{}, nil)
 	}
-	r.streams, err = stream.NewRebuilder(parameters, &p.header, frontiers, p.state.Refunds, p.config.Pages.OpenRefundPages())
-	if errors.Is(err, stream.ErrInvalidSnapshot) {
-		return fmt.Errorf("%w: %w", ErrInvalidSnapshot, err)
-	} else if err != nil {
+	if err == nil {
+		verified.outcomes, err = outcomes.NewLoader(verified.state.Outcomes, outline)
+	}
+	if err != nil {
+		return savepointRecord{}, fmt.Errorf("%w: %w", ErrInvalidSnapshot, err)
+	}
+	return verified, nil
+}
+
+func (r *Restorer) openRecord(record []byte) error {
+	p, parameters := r.partition, &r.partition.config.Network.Parameters
+	verified, err := verifyRecord(parameters, &p.header, record)
+	if err != nil {
 		return err
 	}
-	if r.outcomes, err = outcomes.NewLoader(p.state.Outcomes, outline); err != nil {
-		return fmt.Errorf("%w: %w", ErrInvalidSnapshot, err)
+	p.state, r.outcomes = verified.state, verified.outcomes
+	r.streams, err = stream.NewRebuilder(parameters, &p.header, verified.frontiers, p.state.Refunds, p.config.Pages.OpenRefundPages())
+	if err != nil {
+		return err
 	}
 	if p.inbox, err = inbox.Open(parameters, p.state.Inbox, p.config.Pages.OpenInboxPages()); err != nil {
 		return err

@@ -1,0 +1,145 @@
+package rejoin
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/engine/v4/durable"
+	"github.com/corvane-pay/cairn/internal/ledger/v4/manifest"
+	"github.com/corvane-pay/cairn/internal/ledger/v4/pieces"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/merkle"
+	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
+	"github.com/corvane-pay/cairn/internal/replica/statesync"
+	"github.com/corvane-pay/cairn/internal/storage"
+)
+
+// repair fetches one checkpoint and its records while the partition runs. It implements job.
+type repair struct {
+	download  *download
+	done      func(*v4.Snapshot, error)
+	assembler *pieces.Assembler
+	pages     *pageFetcher
+	// snapshot is set once its units have finished. hasPlannedRecords is set after that.
+	snapshot          *v4.Snapshot
+	hasPlannedRecords bool
+}
+
+// FetchChain fetches the checkpoint with a certified leaf, stores the pages of its records, and calls done on the loop.
+// The chain's other pages become garbage from the checkpoint's batch on. It reuses valid local pages. It fails with
+// statesync.ErrNoSource unless a peer has the checkpoint in the node's latest savepoint, or in one of its own latest.
+// If a restore chooses a pivot meanwhile, it ends without calling done.
+func (s *Service) FetchChain(leaf manifest.Leaf, done func(*v4.Snapshot, error)) {
+	config := &s.config
+	var sources []protocol.PublicKey
+	if config.Sender != nil && s.restore == nil {
+		for _, info := range config.Sender.ListPeers() {
+			sources = append(sources, info.Key)
+		}
+	}
+	savepoints := config.Store.Pages.ListSavepoints()
+	if len(sources) == 0 || len(savepoints) == 0 {
+		config.Loop.Post(func() {
+			if !s.isClosed {
+				done(nil, statesync.ErrNoSource)
+			}
+		})
+		return
+	}
+	r := &repair{done: done}
+	r.assembler = pieces.NewAssembler(r.keepSnapshot)
+	r.assembler.ExpectChain(leaf)
+	// A lease on an earlier savepoint also keeps the later ones. A peer holds one for each node, so repairs share the oldest.
+	height := savepoints[len(savepoints)-1].Height()
+	if len(s.downloads) > 0 {
+		height = s.downloads[0].height
+	}
+	r.download = s.newDownload(r, height, sources)
+	// Repairs come last, because a restore keeps a whole partition from voting.
+	r.download.rank, r.download.progress = math.MaxInt, s.pivots.GetProgress()
+	s.scheduleLeaseRenewal()
+	var err error
+	config.Loop.Offload(func() { r.pages, err = s.preparePages(leaf.Chain) }, func() {
+		if err != nil {
+			r.download.fail(err)
+		}
+		r.download.addUnits(planMissingChains([]pieces.MissingChain{{Leaf: leaf}}, 1))
+	})
+}
+
+// preparePages cancels the pending deletion of every page of chain, so that any can be reused.
+func (s *Service) preparePages(chain protocol.ChainID) (*pageFetcher, error) {
+	store := s.config.Store
+	keys, err := store.Pages.ListChainPages(chain)
+	records := store.LocatePage(durable.RecordsOf(chain), merkle.Ref{})
+	keys = slices.DeleteFunc(keys, func(key storage.Key) bool { return !key.HasSameMap(records) })
+	for index := 0; index < len(keys) && err == nil; index++ {
+		err = store.Pages.RevivePage(keys[index])
+	}
+	return newPageFetcher(&s.config, keys), err
+}
+
+// scheduleLeaseRenewal keeps the lease of the repairs at every peer, also while they verify local pages and request nothing.
+func (s *Service) scheduleLeaseRenewal() {
+	if s.isRenewalScheduled {
+		return
+	}
+	s.isRenewalScheduled = true
+	s.config.Loop.Schedule(s.config.Options.GetRenewalInterval(), func() {
+		s.isRenewalScheduled = false
+		if len(s.downloads) > 0 && s.restore == nil {
+			s.pivots.RequestLeases(&protocol.Header{Height: s.downloads[0].height})
+			s.scheduleLeaseRenewal()
+		}
+	})
+}
+
+func (r *repair) keepSnapshot(snapshot *v4.Snapshot) {
+	r.snapshot = &v4.Snapshot{Row: snapshot.Row, Extension: snapshot.Extension, Unfinished: slices.Clone(snapshot.Unfinished)}
+	for index := range r.snapshot.Unfinished {
+		r.snapshot.Unfinished[index].Data = slices.Clone(r.snapshot.Unfinished[index].Data)
+	}
+}
+
+func (r *repair) storeAnswers(items []item, answers [][]byte, _ int) (result outcome) {
+	if items[0].isMapItem() {
+		result = r.pages.storeAnswers(items, answers)
+	} else {
+		result = storeChainAnswers(r.assembler, nil, items, answers, r.pages.unitBytes)
+	}
+	result.doneBytes = 0 // The progress describes the latest restore.
+	return result
+}
+
+func (r *repair) loadLocalItems(items []item) outcome {
+	result := r.pages.loadLocalItems(items)
+	result.doneBytes = 0
+	return result
+}
+
+func (r *repair) abandonItems(items []item) ([]*unit, error) {
+	return nil, errors.New(items[0].String())
+}
+
+func (r *repair) finishUnits(err error) {
+	d := r.download
+	if err != nil {
+		r.done(nil, err)
+		return
+	}
+	if !r.hasPlannedRecords && r.snapshot.Extension != nil {
+		r.hasPlannedRecords = true
+		d.addUnits(r.pages.planUnits([]durable.MapRoot{{ID: durable.RecordsOf(r.snapshot.Chain), Ref: r.snapshot.Extension.Records}}, true))
+		return
+	}
+	config := &d.service.config
+	config.Loop.Offload(func() { err = config.Store.Pages.MarkObsolete(r.snapshot.BatchHeight, r.pages.listUnreferenced()) }, func() {
+		if err != nil {
+			d.fail(err)
+		} else if d.isRunning {
+			d.stop()
+			r.done(r.snapshot, nil)
+		}
+	})
+}
