@@ -78,6 +78,7 @@ type RestoreCallbacks struct {
 	// expired one. It must call proceed once nothing else writes to the store.
 	OnPivot func(pivot *protocol.Certificate, proceed func())
 	// OnDone reports that the pivot is the store's durable savepoint, or a failed write.
+	// After an error that wraps ErrCorruptSavepoint, another restore can succeed.
 	OnDone func(error)
 	// CountUnreplayed returns the number of batches up to the pivot that an open Executor has yet to apply.
 	CountUnreplayed func() uint64

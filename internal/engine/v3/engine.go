@@ -6,8 +6,6 @@
 package v3
 
 import (
-	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 
@@ -16,7 +14,6 @@ import (
 	"github.com/corvane-pay/cairn/internal/node/eventloop"
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 	"github.com/corvane-pay/cairn/internal/replica/delivery"
 	"github.com/corvane-pay/cairn/internal/replica/sources"
 	"github.com/corvane-pay/cairn/internal/replica/statesync"
@@ -90,11 +87,8 @@ func (e *Engine) Open(callbacks engine.ExecutorConfig) (engine.Executor, error) 
 		PreviouslyUnavailable: callbacks.PreviouslyUnavailable, MayDropLog: callbacks.MayDropLog,
 		OnChainStateChange: callbacks.OnChainStateChange, OnFailure: callbacks.OnFailure,
 	}, savepoints[len(savepoints)-1])
-	if errors.Is(err, merkle.ErrInvalidPage) {
-		return nil, fmt.Errorf("%w: %w", engine.ErrCorruptSavepoint, err)
-	}
 	if err != nil {
-		return nil, err
+		return nil, wrapCorruption(err)
 	}
 	e.executor = &Executor{Ledger: opened, engine: e}
 	return e.executor, nil

@@ -2,11 +2,13 @@ package v3
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/ledger"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 	"github.com/corvane-pay/cairn/internal/replica/statesync"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
@@ -20,12 +22,22 @@ func (e *Engine) Restore(callbacks engine.RestoreCallbacks) {
 	e.heads = heads
 	e.Service.Restore(statesync.RestoreCallbacks{
 		IsAcceptable: callbacks.IsAcceptable, IsLinked: callbacks.IsLinked, OnRejected: callbacks.OnRejected,
-		OnHead: heads.AddHead, OnDone: callbacks.OnDone, CountUnreplayed: callbacks.CountUnreplayed,
+		OnHead: heads.AddHead, CountUnreplayed: callbacks.CountUnreplayed,
+		// A restore reads back the manifest that it has stored. The next one replaces a damaged page.
+		OnDone: func(err error) { callbacks.OnDone(wrapCorruption(err)) },
 		OnPivot: func(pivot *protocol.Certificate, proceed func()) {
 			heads.Clear()
 			callbacks.OnPivot(pivot, proceed)
 		},
 	})
+}
+
+// wrapCorruption adds engine.ErrCorruptSavepoint to an error that reports a damaged page.
+func wrapCorruption(err error) error {
+	if errors.Is(err, merkle.ErrInvalidPage) {
+		return fmt.Errorf("%w: %w", engine.ErrCorruptSavepoint, err)
+	}
+	return err
 }
 
 // SetUnavailableChains implements engine.SnapshotSource.
