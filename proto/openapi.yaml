@@ -2735,6 +2735,10 @@ components:
           type: boolean
           title: storage_failed
           description: Whether a disk error has stopped the store or a batch log.
+        diskFull:
+          type: boolean
+          title: disk_full
+          description: Whether that error was a lack of space. It is false from earlier releases.
         diskFreeBytes:
           type:
             - integer

@@ -92,6 +92,7 @@ func (n *node) describeHost(status *cairnv1.NodeStatus) {
 	n.warnings.describeWarnings(status)
 	n.changes.observeStatus(status, time.Now())
 	status.StorageFailed, status.Draining, status.Reservations = n.hasStorageFailure(), n.reservations.IsDraining(), n.reservations.ListReservations()
+	status.DiskFull = n.hasFullDisk()
 	status.ExpiredReservations = n.reservations.ListExpiredReservations()
 	status.Cpu = n.describeCPU()
 	if usage := n.diskUsage.Load(); usage != nil {

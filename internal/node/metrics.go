@@ -94,6 +94,14 @@ func (n *node) hasStorageFailure() bool {
 	})
 }
 
+// hasFullDisk reports whether a lack of space has caused the storage failure.
+func (n *node) hasFullDisk() bool {
+	return errors.Is(n.warnings.getWarning(warningStorage), syscall.ENOSPC) ||
+		slices.ContainsFunc(n.listPartitions(), func(hosted hostedPartition) bool {
+			return errors.Is(hosted.replica.Status().Err, syscall.ENOSPC)
+		})
+}
+
 func collectTransport(sink metricSink, status peer.Status) {
 	sink.add("peer_connections", "Open connections with other nodes.", float64(status.Connections))
 	sink.add("peer_dial_failures_total", "Failed outbound connections.", float64(status.DialFailures))

@@ -92,7 +92,7 @@ func TestNodeWithAFullDiskStaysUpAndReportsTheCause(t *testing.T) {
 	n.requireValidMetrics(t)
 	require.Eventually(t, func() bool {
 		status, err := n.connection.GetNodeStatus(t.Context(), n.connection.ListNodes()[0])
-		return err == nil && !status.Ready && strings.Contains(status.String(), "no space left")
+		return err == nil && !status.Ready && status.DiskFull && strings.Contains(status.String(), "no space left")
 	}, testTimeout, 10*time.Millisecond)
 	_, err := n.connection.GetChain(t.Context(), 1, client.ReadOptions{})
 	require.ErrorIs(t, err, client.ErrStopped)

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -123,7 +122,7 @@ func IsStalled(partition *cairnv1.PartitionStatus) bool {
 }
 
 func (p *Problems) addStorageFailure(subject string, status *cairnv1.NodeStatus, message string) {
-	if !strings.Contains(message, syscall.ENOSPC.Error()) {
+	if !status.DiskFull {
 		p.AddCause(StorageFailed, subject, "%s", message)
 		return
 	}

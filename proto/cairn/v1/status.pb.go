@@ -136,6 +136,8 @@ type NodeStatus struct {
 	WarningsByKind map[string]string `protobuf:"bytes,30,rep,name=warnings_by_kind,json=warningsByKind,proto3" json:"warnings_by_kind,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Whether a disk error has stopped the store or a batch log.
 	StorageFailed bool `protobuf:"varint,31,opt,name=storage_failed,json=storageFailed,proto3" json:"storage_failed,omitempty"`
+	// Whether that error was a lack of space. It is false from earlier releases.
+	DiskFull bool `protobuf:"varint,70,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	// The file system of the data directory. Both are 0 if it was not measured.
 	DiskFreeBytes uint64 `protobuf:"varint,32,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
 	DiskSizeBytes uint64 `protobuf:"varint,33,opt,name=disk_size_bytes,json=diskSizeBytes,proto3" json:"disk_size_bytes,omitempty"`
@@ -248,6 +250,13 @@ func (x *NodeStatus) GetWarningsByKind() map[string]string {
 func (x *NodeStatus) GetStorageFailed() bool {
 	if x != nil {
 		return x.StorageFailed
+	}
+	return false
+}
+
+func (x *NodeStatus) GetDiskFull() bool {
+	if x != nil {
+		return x.DiskFull
 	}
 	return false
 }
@@ -1609,7 +1618,7 @@ const file_cairn_v1_status_proto_rawDesc = "" +
 	"\x10_timing_since_us\"r\n" +
 	"\x11GetStatusResponse\x12,\n" +
 	"\x06status\x18\x01 \x01(\v2\x14.cairn.v1.NodeStatusR\x06status\x12/\n" +
-	"\x06timing\x18\x02 \x01(\v2\x17.cairn.v1.TimingRecordsR\x06timing\"\x9b\x06\n" +
+	"\x06timing\x18\x02 \x01(\v2\x17.cairn.v1.TimingRecordsR\x06timing\"\xb8\x06\n" +
 	"\n" +
 	"NodeStatus\x12\"\n" +
 	"\x04node\x18\x01 \x01(\v2\x0e.cairn.v1.NodeR\x04node\x12\x1d\n" +
@@ -1624,7 +1633,8 @@ const file_cairn_v1_status_proto_rawDesc = "" +
 	"partitions\x18\b \x03(\v2\x19.cairn.v1.PartitionStatusR\n" +
 	"partitions\x12R\n" +
 	"\x10warnings_by_kind\x18\x1e \x03(\v2(.cairn.v1.NodeStatus.WarningsByKindEntryR\x0ewarningsByKind\x12%\n" +
-	"\x0estorage_failed\x18\x1f \x01(\bR\rstorageFailed\x12&\n" +
+	"\x0estorage_failed\x18\x1f \x01(\bR\rstorageFailed\x12\x1b\n" +
+	"\tdisk_full\x18F \x01(\bR\bdiskFull\x12&\n" +
 	"\x0fdisk_free_bytes\x18  \x01(\x04R\rdiskFreeBytes\x12&\n" +
 	"\x0fdisk_size_bytes\x18! \x01(\x04R\rdiskSizeBytes\x129\n" +
 	"\freservations\x18\" \x03(\v2\x15.cairn.v1.ReservationR\freservations\x12\x1a\n" +
