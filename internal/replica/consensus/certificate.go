@@ -104,6 +104,7 @@ func (m *Machine) raiseHighest(from protocol.PublicKey, certificate *hashedCerti
 	m.outputCertified(certified)
 	m.highest = certificate
 	m.highestTime = m.now
+	m.fence.restartQueryIfOutdated()
 	m.buffer.pruneDeferredMessages()
 	m.voteTree.forwardCertificate(certificate.Certificate)
 	if certificate.Header.NextEpoch() > m.getLatestEpoch() {

@@ -57,6 +57,8 @@ type fence struct {
 	// isHeld is the argument of HoldFence.
 	isHeld    bool
 	startTime time.Time
+	// judgedHeight is the highest certified height that the fence has accepted since it was established.
+	judgedHeight protocol.BatchHeight
 	// awaitedHeight is the highest height that a peer needs certified to pass its fence.
 	awaitedHeight protocol.BatchHeight
 }
@@ -244,10 +246,21 @@ func (f *fence) mayHaveUnknownSuccessors() bool {
 // passIfCleared passes the fence at a height where no earlier incarnation can have signed.
 func (f *fence) passIfCleared() {
 	if f.state == FenceWaiting && f.position.Height >= f.proven.Height+2 {
-		// A batch from before the start, as on a disk that returns late, does not show that a quorum has stopped waiting.
-		if !f.isHeld || !f.tip.Header.Timestamp.Time().Before(f.startTime) {
-			f.passFence()
-		}
+		f.passFence()
+	}
+}
+
+// restartQueryIfOutdated returns a held fence to FenceQuerying if a batch from before the start appears above those of its
+// answers, as from a disk or a store that returns late. That batch needs a witness like any other, and must not pass the fence.
+func (f *fence) restartQueryIfOutdated() {
+	highest := &f.highest.Header
+	if f.state != FenceWaiting || highest.Height <= f.judgedHeight {
+		return
+	}
+	f.judgedHeight = highest.Height
+	isLocked := f.locks.lock != nil && f.locks.lock.hash == f.highest.hash
+	if f.isHeld && !isLocked && highest.Timestamp.Time().Before(f.startTime) {
+		f.state, f.sufficientTime, f.adopted = FenceQuerying, time.Time{}, false
 	}
 }
 
@@ -299,7 +312,10 @@ func (f *fence) establishFence() bool {
 	f.state = FenceWaiting
 	f.firstLaunch = firstLaunch
 	f.saveWitnessedEpochEnd()
-	f.answers, f.progress.peerRecords, f.progress.peerLocks = nil, nil, nil
+	f.judgedHeight = f.highest.Header.Height
+	clear(f.answers)
+	clear(f.progress.peerRecords)
+	clear(f.progress.peerLocks)
 	return true
 }
 

@@ -149,6 +149,7 @@ func (m *Machine) Advance(now time.Time, certificate *protocol.Certificate) {
 	}
 	if tip.Header.Height >= m.highest.Header.Height || tip.Header.NextEpoch() > m.highest.Header.Epoch {
 		m.highest = tip
+		m.fence.restartQueryIfOutdated()
 	}
 	m.enterHeight(tip)
 	m.replayDeferredMessages()

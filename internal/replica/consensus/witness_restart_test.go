@@ -169,17 +169,69 @@ func TestHeldFenceIsPassedNeitherByAdoptionNorByOldBatches(t *testing.T) {
 			n.machine.HoldFence(c.now, true)
 		}
 		c.runFor(2 * c.timing.LongFenceGrace)
+		provenHeight := held[0].machine.fence.proven.Height
 		if hasLaterDisk {
 			c.nodes[3].startProcess()
 			c.runFor(5 * time.Second)
 		}
 
 		for _, n := range held {
-			require.Greater(t, n.machine.position.Height, n.machine.fence.proven.Height, name)
+			require.Greater(t, n.machine.position.Height, provenHeight, name)
 			require.Equal(t, recovery.StateSettled, n.machine.GetRecoveryState(), name)
 			n.machine.HoldFence(c.now, false)
 		}
+		c.filter = nil
 
 		require.True(t, c.runUntil(time.Minute, func() bool { return held[0].machine.Fence() == FencePassed }), name)
 	}
+}
+
+func TestHeldMembersRefuseTheEndOfAStoreThatReturnsAfterTheirFence(t *testing.T) {
+	t.Parallel()
+	for _, lostCount := range []protocol.BatchHeight{2, 20} {
+		c, members, archive := launchOneOfTwoPartitions(t)
+		c.waitUntilStored(t, archive)
+		backups := c.createBackups()
+		require.True(t, c.runBatches(lostCount, 5*time.Second))
+		c.waitUntilStored(t, archive)
+		c.killAllNodes()
+		c.runFor(time.Second)
+		storedDisk := archive.disk
+		c.filter = func(_, _ *node, sent message) bool { return sent.getKind() != kindProposal }
+		for index, n := range c.nodes {
+			n.disk, n.progress, n.readHeight = backups[index], Progress{}, 0
+			n.startProcess()
+			n.machine.HoldFence(c.now, n != archive)
+		}
+		c.runFor(2 * c.timing.LongFenceGrace)
+		require.Equal(t, FenceWaiting, members[0].machine.Fence())
+
+		archive.restartWithDisk(storedDisk)
+		archive.machine.MarkTipFromStore()
+		c.runFor(5 * time.Second)
+
+		for _, n := range members {
+			require.Equal(t, recovery.CauseStoredEnd, n.machine.GetRecoveryCause(), "lostCount=%d", lostCount)
+		}
+	}
+}
+
+func TestRestartWithALaggingAndADeadMemberTakesOneGracePeriod(t *testing.T) {
+	t.Parallel()
+	c, members, archive := launchOneOfTwoPartitions(t)
+	members[0].killProcess()
+	require.True(t, c.runBatches(20, time.Minute))
+	c.waitUntilStored(t, archive)
+	c.killAllNodes()
+	startTime := c.now
+
+	// The lagging member learns the highest certificate before it answers a query.
+	members[0].startProcess()
+	archive.startProcess()
+	c.runFor(time.Second)
+	members[1].startProcess()
+	members[2].startProcess()
+
+	require.True(t, c.runBatches(1, 3*c.timing.LongFenceGrace))
+	require.EqualValues(t, 1, c.now.Sub(startTime)/c.timing.LongFenceGrace)
 }
