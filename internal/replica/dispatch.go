@@ -34,6 +34,8 @@ func (r *Replica) dispatchMessage(from protocol.PublicKey, lane peer.Lane, paylo
 		r.handleSiblingReport(from, content)
 	case *stateQuery:
 		r.recovery.handleQuery(from, content)
+	case *passedAnswer:
+		r.recovery.handleAnswer(from, content.convertToStates(r.network.PartitionCount))
 	case *stateAnswer:
 		r.recovery.handleAnswer(from, content)
 	case *pauseRequest:

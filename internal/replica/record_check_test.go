@@ -32,6 +32,8 @@ type siblingMock struct {
 	isUnlisted bool
 	// isRunning makes the mock report that it has passed its fence once the node reports so.
 	isRunning bool
+	// hasStayedUp makes it report so at once.
+	hasStayedUp bool
 }
 
 func (s *siblingMock) Send(to protocol.PublicKey, partition protocol.PartitionID, lane peer.Lane, payload []byte) {
@@ -42,7 +44,7 @@ func (s *siblingMock) Send(to protocol.PublicKey, partition protocol.PartitionID
 	content, _ := decodeMessage(payload)
 	if report, isReport := content.(*siblingReport); isReport && lane == peer.LaneReplica && report.expectsReply && !s.isDown {
 		reply := &siblingReport{partition: 1, state: recovery.StateSettled, unhostedRecord: s.record}
-		if s.isRunning && report.state == recovery.StatePassed {
+		if s.hasStayedUp || s.isRunning && report.state == recovery.StatePassed {
 			reply.state = recovery.StatePassed
 		}
 		s.testNode.Send(to, 0, lane, encodeMessage(kindSiblingReport, reply))

@@ -9,7 +9,6 @@ import (
 	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/recovery"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
 )
@@ -19,30 +18,6 @@ var ErrPartitionSuspended = errors.New("voting is suspended until another partit
 
 // stateLifetimeIntervals is the number of maintenance intervals for which a relayed recovery.State counts.
 const stateLifetimeIntervals = 3
-
-// stateQuery asks a member what its validator's nodes report of each partition. queryTime is from the sender's clock.
-type stateQuery struct{ queryTime protocol.Timestamp }
-
-func (m *stateQuery) AppendTo(buffer []byte) []byte { return codec.AppendInt64(buffer, m.queryTime) }
-
-func (m *stateQuery) Decode(reader *codec.Reader) {
-	m.queryTime = protocol.Timestamp(reader.ReadInt64())
-}
-
-// stateAnswer repeats a stateQuery. states is indexed by partition.
-type stateAnswer struct {
-	stateQuery
-	states []recovery.State
-}
-
-func (m *stateAnswer) AppendTo(buffer []byte) []byte {
-	return codec.AppendUvarints(m.stateQuery.AppendTo(buffer), m.states)
-}
-
-func (m *stateAnswer) Decode(reader *codec.Reader) {
-	m.stateQuery.Decode(reader)
-	m.states = codec.ReadUvarints[recovery.State](reader, protocol.MaxPartitions)
-}
 
 // recoveryMonitor collects the evidence for recovery.Decide, and says whether the replica may vote. It learns of the other
 // partitions from its siblings, and from the other members' siblings through those members. A replica that votes sends nothing.
@@ -175,10 +150,13 @@ func (m *recoveryMonitor) pollPartitions() {
 		clear(m.answers)
 		return
 	}
-	payload := encodeMessage(kindStateQuery, &stateQuery{protocol.NewTimestamp(m.config.Loop.Now())})
+	query := &stateQuery{queryTime: protocol.NewTimestamp(m.config.Loop.Now())}
+	for partition := range protocol.PartitionID(len(m.siblings.reports)) {
+		query.partitions = append(query.partitions, partition)
+	}
+	payload := encodeMessage(kindStateQuery, query)
 	for _, member := range m.config.Verifier.LatestEpoch().Members {
-		isEarlierRelease := m.config.GetWireVersion != nil && m.config.GetWireVersion(member.Key) == peer.WireVersion3
-		if member.Key != m.config.Signer.PublicKey() && !isEarlierRelease {
+		if member.Key != m.config.Signer.PublicKey() {
 			m.config.Sender.Send(member.Key, m.config.Partition, peer.LaneReplica, payload)
 		}
 	}
@@ -190,8 +168,12 @@ func (m *recoveryMonitor) handleQuery(from protocol.PublicKey, query *stateQuery
 		m.hasPolledSiblings = true
 		m.siblings.broadcastReport(true)
 	}
-	answer := &stateAnswer{*query, m.listCurrentStates()}
-	m.config.Sender.Send(from, m.config.Partition, peer.LaneReplica, encodeMessage(kindStateAnswer, answer))
+	answer := &stateAnswer{query.queryTime, m.listCurrentStates()}
+	payload := encodeMessage(kindStateAnswer, answer)
+	if m.config.GetWireVersion != nil && m.config.GetWireVersion(from) == peer.WireVersion3 {
+		payload = encodeMessage(kindPassedAnswer, newPassedAnswer(answer))
+	}
+	m.config.Sender.Send(from, m.config.Partition, peer.LaneReplica, payload)
 }
 
 func (m *recoveryMonitor) handleAnswer(from protocol.PublicKey, answer *stateAnswer) {

@@ -24,7 +24,7 @@ func TestSiblingInDoubtSuspendsVotesUnlessItsPartitionHasRunningMembers(t *testi
 			report := &siblingReport{partition: 1, state: recovery.StateInDoubt}
 			isolated.Send(isolated.self, 0, peer.LaneReplica, encodeMessage(kindSiblingReport, report))
 			// One faulty member repeats its answer, and claims that its own partition runs too.
-			answer := &stateAnswer{stateQuery{protocol.NewTimestamp(c.Now())}, []recovery.State{recovery.StatePassed, recovery.StatePassed}}
+			answer := &stateAnswer{queryTime: protocol.NewTimestamp(c.Now()), states: []recovery.State{recovery.StatePassed, recovery.StatePassed}}
 			n.Send(isolated.self, 0, peer.LaneReplica, encodeMessage(kindStateAnswer, answer))
 			c.RunFor(time.Second)
 		}
@@ -71,7 +71,7 @@ func TestNeitherSilenceNorARestartOfASiblingEndsASuspension(t *testing.T) {
 }
 
 // The previous release writes these bytes, and reads them during a rolling upgrade.
-func TestSiblingReportKeepsItsEncoding(t *testing.T) {
+func TestRecoveryMessagesKeepTheirEncoding(t *testing.T) {
 	for state, expected := range map[recovery.State][]byte{
 		recovery.StateInDoubt: {11, 1, 1, 0, 0, 0, 0, 0},
 		recovery.StateRefused: {11, 1, 2, 0, 0, 0, 0, 0},
@@ -83,6 +83,9 @@ func TestSiblingReportKeepsItsEncoding(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, state, decoded.(*siblingReport).state)
 	}
+	query := stateQuery{partitions: []protocol.PartitionID{2}, queryTime: 1}
+	require.Equal(t, []byte{13, 1, 2, 1}, encodeMessage(kindStateQuery, &query))
+	require.Equal(t, []byte{14, 1, 2, 1}, encodeMessage(kindPassedAnswer, &passedAnswer{query}))
 }
 
 // mismatchedStreams reports a certified mismatch.
@@ -117,4 +120,23 @@ func TestCertifiedMismatchSuspendsARunningPartition(t *testing.T) {
 	require.ErrorIs(t, n.Status().Err, errMismatch)
 	require.Equal(t, recovery.CauseInconsistentStream, n.Status().RecoveryCause)
 	require.True(t, isAdvancingAfter(nil))
+}
+
+func TestMemberWithADeadSiblingRestartsBesideThePreviousRelease(t *testing.T) {
+	c, siblings := launchWithSiblings(t)
+	configure := c.configure
+	c.configure = func(config *Config) {
+		configure(config)
+		config.GetWireVersion = func(protocol.PublicKey) peer.WireVersion { return peer.WireVersion3 }
+	}
+	siblings[c.nodes[0].self].isDown = true
+	c.nodes[3].loop.Stop()
+	for _, n := range c.nodes[:3] {
+		siblings[n.self].hasStayedUp = true
+		n.restartProcess()
+	}
+
+	n := c.nodes[0]
+	height := n.log.NextHeight()
+	require.True(t, c.RunUntil(4*n.options.Consensus.LongFenceGrace, func() bool { return n.log.NextHeight() > height+1 }))
 }

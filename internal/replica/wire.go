@@ -34,9 +34,8 @@ const (
 	kindPauseRequest
 	kindSiblingReport
 	kindCommitteeNotice
-	_ // An earlier release uses these two.
-	_
 	kindStateQuery
+	kindPassedAnswer
 	kindStateAnswer
 	kindTipNotice
 )
@@ -62,6 +61,8 @@ func decodeMessage(payload []byte) (message, error) {
 		content = &siblingReport{}
 	case kindStateQuery:
 		content = &stateQuery{}
+	case kindPassedAnswer:
+		content = &passedAnswer{}
 	case kindStateAnswer:
 		content = &stateAnswer{}
 	case kindCheckpointRequest:

@@ -17,7 +17,7 @@ type WireVersion uint8
 const (
 	// WireVersion3 is the oldest version that a node accepts.
 	WireVersion3 WireVersion = 3
-	// WireVersion4 adds tip notices, the signature lists of package consensus, and the state queries of package replica.
+	// WireVersion4 adds tip notices, the signature lists of package consensus, and the state answers of package replica.
 	WireVersion4 WireVersion = 4
 )
 

@@ -234,12 +234,17 @@ func (l *HistoryLoader) appendMarkedSegment(p *StartingPartition) error {
 	return err
 }
 
-// saveStoredEnd does nothing if certificate is nil.
+// saveStoredEnd does nothing if certificate is nil, or older than the saved one, which may be from a store that is absent now.
 func (l *HistoryLoader) saveStoredEnd(certificate *protocol.Certificate) error {
 	if certificate == nil {
 		return nil
 	}
-	path := formatStoredEndPath(l.DataDirectory, certificate.Header.Partition)
+	header := &certificate.Header
+	if saved, _ := ReadStoredEnd(l.DataDirectory, header.Partition); saved != nil &&
+		cmp.Or(cmp.Compare(saved.Header.Timestamp, header.Timestamp), cmp.Compare(saved.Header.Height, header.Height)) > 0 {
+		return nil
+	}
+	path := formatStoredEndPath(l.DataDirectory, header.Partition)
 	return errors.Join(config.WriteFile(path, codec.Encode(certificate), config.PublicFileMode), syncDirectory(l.DataDirectory))
 }
 

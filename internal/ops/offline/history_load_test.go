@@ -246,3 +246,14 @@ func readStoredEnd(t *testing.T, loader *HistoryLoader, p *StartingPartition) *p
 	require.NoError(t, err)
 	return certificate
 }
+
+func TestEndOfALaggingStoreDoesNotReplaceALaterStoredEnd(t *testing.T) {
+	loader := &HistoryLoader{DataDirectory: t.TempDir()}
+
+	for _, height := range []protocol.BatchHeight{5, 9, 7} {
+		header := protocol.Header{Height: height, Timestamp: protocol.Timestamp(height)}
+		require.NoError(t, loader.saveStoredEnd(&protocol.Certificate{Header: header, Phase: protocol.PhaseCommit}))
+	}
+
+	require.EqualValues(t, 9, readStoredEnd(t, loader, &StartingPartition{}).Header.Height)
+}
