@@ -111,6 +111,15 @@ func TestSlowestBatchesNameTheirStepAndVoterDespiteClockOffsets(t *testing.T) {
 	require.InDelta(t, 1, report.ClockErrorMs, 1e-6)
 }
 
+func TestIdleTimeBeforeALoadIsNoBatchInterval(t *testing.T) {
+	n := newTestNetwork(2)
+	n.addBatch(1, -900, 1, 10)
+	n.addBatch(3, n.addBatch(2, 0, 1, 10), 1, 10)
+	batches := n.buildReport(nil).Batches
+	require.Equal(t, 1, batches.Count)
+	require.InDelta(t, 30, batches.Slowest.TotalMs, 1e-6)
+}
+
 func TestPaymentThatMissesABatchNamesItsEntryNode(t *testing.T) {
 	n := newTestNetwork(2)
 	for height := range uint64(6) {

@@ -73,7 +73,7 @@ func (r *Recording) addSteps(report *Report) {
 		case !r.includesTime(recorded.getCertifiedTime()):
 		case traced == nil:
 			report.UntracedBatches++
-		default:
+		case traced.start >= r.start: // The first batch of a load follows an idle interval of up to a second.
 			batches = append(batches, traced)
 		}
 	}
