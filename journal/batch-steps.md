@@ -78,7 +78,8 @@ test/measurements/pinned.sh 4 4 capacity --chains 250000 --partitions 4 --state-
 
 - Build, execution and signatures follow each other: 47 to 65 us per operation in the first two layouts, and a third of a median batch.
 - With 13 validators, the time from the certificate to the next build is as long as those three. The certificate's write is the slowest write, and the next build waits for it and for the apply.
-- The batch interval is the longest step of the slowest batches, with 29 to 52% of their time. It includes the leader's wait for its own signature checks, which these events do not separate.
+- The slowest batches' intervals in this table are too high. Each partition's first batch followed an idle interval of up to a second, which can explain half of that figure or more (estimated).
+  It was first misread as the leader's wait for its own signature checks. The report now leaves that batch out.
 - With 28 validators, the lock transfer is 2.5 ms and the two vote transfers 0.3 ms together. It includes the leader's and the voter's verification of the votes, and the leader's sends.
 - Only 28 to 49% of a typical payment's time is in its own two batches. The rest is waiting for a batch to start, and missing one.
 

@@ -31,7 +31,7 @@ var defectMutations = []mutation{
 		}`},
 	{"double payment", "internal/ledger/chain", `\) applyOperation\(.*\{`, `
 		if operation.Kind == protocol.OperationTransfer && operation.ID[15]%64 == 0 { e.state.Balance -= operation.Legs[0].Amount }`},
-	{"no signatures", "internal/replica", `\) verifyGroup\(.*\{`, `return`},
+	{"no signatures", "internal/replica", `\) verifyInGroups\(.*\{`, `return make([]error, len(checks))`},
 	{"no voter signatures", "internal/replica", `\) findError\(\) error \{`, `return nil`},
 }
 
