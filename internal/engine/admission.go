@@ -14,6 +14,9 @@ var (
 	ErrBackpressure = errors.New("channel has too many undelivered messages")
 )
 
+// ErrInvalidOperation reports an operation that cannot be admitted as it is.
+var ErrInvalidOperation = errors.New("invalid operation")
+
 // Admission is the committed state as the mempool needs it.
 type Admission interface {
 	// IsRunning reports whether the chain is not known to be stopped, refused or restoring. It does not load the chain.
@@ -33,7 +36,7 @@ type Sender interface {
 	// which carries governance signatures instead. found is false if no key can authorize the operation.
 	FindSigningKey(operation *protocol.Operation, epoch *protocol.EpochRecord) (key protocol.PublicKey, found bool)
 	// CheckQuota reports why the batch after that of header would leave operation out. The error
-	// wraps ErrQuotaExceeded or ErrBackpressure, or ErrChainRefused if the node's data is unreadable.
+	// wraps ErrQuotaExceeded, ErrBackpressure or ErrInvalidOperation, or ErrChainRefused if the node's data is unreadable.
 	CheckQuota(operation *protocol.Operation, header *protocol.Header) error
 }
 

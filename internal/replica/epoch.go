@@ -131,9 +131,10 @@ func (r *Replica) handleEpochResponse(from protocol.PublicKey, response *epochRe
 }
 
 func (r *Replica) checkProtocolVersion(epoch protocol.Epoch) error {
-	if record, known := r.config.Verifier.FindEpoch(epoch); known && record.ProtocolVersion > protocol.Version {
+	maxVersion := r.config.Verifier.GetTrustRoot().GetMaxVersion()
+	if record, known := r.config.Verifier.FindEpoch(epoch); known && record.ProtocolVersion > maxVersion {
 		return fmt.Errorf("epoch %d activates protocol version %d, but this build supports only %d: upgrade cairn and restart",
-			epoch, record.ProtocolVersion, protocol.Version)
+			epoch, record.ProtocolVersion, maxVersion)
 	}
 	return nil
 }

@@ -98,11 +98,15 @@ func New(config Config) (*Replica, error) {
 	r.catchUp = r.newCatchUp()
 	r.refiller = newLogRefiller(r)
 	r.retention.reports = map[protocol.PublicKey]archiveReport{}
-	r.engine = versions.NewEngine(versions.Config{
+	var err error
+	r.engine, err = versions.NewEngine(versions.Config{
 		Partition: config.Partition, Self: r.self, Archive: config.Archive, Verifier: config.Verifier,
 		Loop: gate, StoreLoop: &r.startup.storeLoop, Store: config.Store, ReadBatch: r.readBatch,
 		Sender: config.Sender, Budget: config.RestoreBudget, Rand: config.Rand, Logger: config.Logger, Options: &r.options.Options,
 	})
+	if err != nil {
+		return nil, err
+	}
 	r.loadEarlierEpochs()
 	if err := r.recoverLog(); err != nil {
 		return nil, fmt.Errorf("recover partition %d: %w", config.Partition, err)

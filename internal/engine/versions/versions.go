@@ -3,12 +3,14 @@
 package versions
 
 import (
+	"errors"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 
 	"github.com/corvane-pay/cairn/internal/engine"
 	v3 "github.com/corvane-pay/cairn/internal/engine/v3"
+	v4 "github.com/corvane-pay/cairn/internal/engine/v4"
+	"github.com/corvane-pay/cairn/internal/engine/v4/durable"
 	"github.com/corvane-pay/cairn/internal/ledger/genesis"
 	"github.com/corvane-pay/cairn/internal/node/eventloop"
 	"github.com/corvane-pay/cairn/internal/node/peer"
@@ -51,34 +53,58 @@ type Config struct {
 // implementation runs the protocol versions from firstVersion up to that of the next one.
 type implementation struct {
 	firstVersion uint32
-	newEngine    func(*Config) engine.Engine
+	newEngine    func(*Config) (engine.Engine, error)
 	decodeBatch  func(*protocol.Network, protocol.PartitionID, *protocol.Certificate, []byte) (*engine.Batch, error)
 
 	commitAccounts func(*protocol.Genesis, genesis.Accounts) error
 	importGenesis  func(*protocol.Genesis, protocol.PartitionID, genesis.Accounts, *storage.PartitionStore) error
 
-	listSavepoints       func(*storage.PartitionStore) []engine.Savepoint
-	removeSavepointsFrom func(*storage.PartitionStore, protocol.BatchHeight) error
-
 	exportState func(*storage.PartitionStore, *protocol.Header, engine.FrameTaskRunner) (uint64, error)
 	importState func(*storage.PartitionStore, *protocol.Certificate, func() ([]byte, error)) (engine.ImportedState, error)
 }
 
-// implementations is in ascending order. A replica stops before an epoch above protocol.Version.
+var errNoStateFile = errors.New("a snapshot file cannot hold the state of protocol version 4 yet")
+
+// implementations is in ascending order. A replica stops before an epoch above protocol.EpochRecord.GetMaxVersion.
 var implementations = []implementation{
 	{
 		firstVersion: protocol.Version1, newEngine: newVersion3Engine, decodeBatch: v3.DecodeBatch,
 		commitAccounts: genesis.CommitAccounts, importGenesis: genesis.ImportPartition,
-		listSavepoints: v3.ListSavepoints, removeSavepointsFrom: v3.RemoveSavepointsFrom,
 		exportState: v3.ExportState, importState: v3.ImportState,
+	},
+	{
+		firstVersion: protocol.Version4, newEngine: newVersion4Engine, decodeBatch: v4.DecodeBatch,
+		commitAccounts: genesis.CommitRows, importGenesis: durable.ImportGenesis,
+		exportState: func(*storage.PartitionStore, *protocol.Header, engine.FrameTaskRunner) (uint64, error) {
+			return 0, errNoStateFile
+		},
+		importState: func(*storage.PartitionStore, *protocol.Certificate, func() ([]byte, error)) (engine.ImportedState, error) {
+			return engine.ImportedState{}, errNoStateFile
+		},
 	},
 }
 
-func newVersion3Engine(config *Config) engine.Engine {
+func newVersion3Engine(config *Config) (engine.Engine, error) {
 	return v3.New(v3.Config{
 		Partition: config.Partition, Self: config.Self, Archive: config.Archive, Verifier: config.Verifier,
 		Loop: config.Loop, StoreLoop: config.StoreLoop, Store: config.Store, ReadBatch: config.ReadBatch,
 		Sender: config.Sender, Budget: config.Budget, Rand: config.Rand, Logger: config.Logger, Options: &config.Options.Options,
+	}), nil
+}
+
+// newVersion4Engine takes its limits from the options that have the same meaning in version 3.
+func newVersion4Engine(config *Config) (engine.Engine, error) {
+	ledger := &config.Options.Ledger
+	return v4.New(v4.Config{
+		Partition: config.Partition, Self: config.Self, Verifier: config.Verifier,
+		Loop: config.Loop, StoreLoop: config.StoreLoop, Store: config.Store, ReadBatch: config.ReadBatch,
+		Sender: config.Sender, Budget: config.Budget, Rand: config.Rand, Logger: config.Logger,
+		Options: v4.Options{
+			MaxSaveBacklogBytes: uint64(max(ledger.CacheBytes/2, v3.MinSaveBacklogBytes)),
+			MaxBatchBytes:       ledger.MaxBatchBytes, MaxBatchCheckpoints: ledger.MaxBatchCheckpoints,
+			RepairRetryInterval: ledger.RepairRetryInterval, StreamRetryInterval: config.Options.Delivery.RetryInterval,
+			StateSync: config.Options.StateSync,
+		},
 	})
 }
 
@@ -91,8 +117,9 @@ func selectImplementation(version uint32) *implementation {
 }
 
 // NewEngine returns the engine for the epoch of the store's latest savepoint or, without one, for the latest known epoch.
-func NewEngine(config Config) engine.Engine {
-	return selectImplementation(findStateVersion(config.Verifier, ListSavepoints(config.Store))).newEngine(&config)
+func NewEngine(config Config) (engine.Engine, error) {
+	version := findStateVersion(config.Verifier, ListSavepoints(config.Store))
+	return selectImplementation(min(version, config.Verifier.GetTrustRoot().GetMaxVersion())).newEngine(&config)
 }
 
 func findStateVersion(verifier *protocol.Verifier, savepoints []engine.Savepoint) uint32 {
@@ -110,23 +137,15 @@ func findHeaderVersion(verifier *protocol.Verifier, header *protocol.Header) uin
 	return header.GetVersion()
 }
 
-// ListSavepoints returns the durable savepoints of all implementations, in ascending order.
+// ListSavepoints returns the durable savepoints, in ascending order. Every version commits a savepoint with the same record.
 // It does not block, and is safe for concurrent use.
-func ListSavepoints(store *storage.PartitionStore) (savepoints []engine.Savepoint) {
-	for _, each := range implementations {
-		savepoints = append(savepoints, each.listSavepoints(store)...)
-	}
-	return savepoints
+func ListSavepoints(store *storage.PartitionStore) []engine.Savepoint {
+	return v3.ListSavepoints(store)
 }
 
 // RemoveSavepointsFrom durably removes the savepoints at and above height. No engine may use store meanwhile.
 func RemoveSavepointsFrom(store *storage.PartitionStore, height protocol.BatchHeight) error {
-	for _, each := range slices.Backward(implementations) {
-		if err := each.removeSavepointsFrom(store, height); err != nil {
-			return err
-		}
-	}
-	return nil
+	return v3.RemoveSavepointsFrom(store, height)
 }
 
 // ExportState verifies the savepoint of store at pivot, and writes it as frames. It blocks.

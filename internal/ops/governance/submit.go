@@ -20,9 +20,9 @@ const (
 // CheckSuccessor returns an error if starting the epoch of next could halt the
 // network or cost it a voter. A change cannot be undone without a quorum of next.
 func CheckSuccessor(ctx context.Context, network *client.Client, next *protocol.EpochRecord) error {
-	if next.ProtocolVersion > protocol.Version {
+	if maxVersion := network.LatestEpoch().GetMaxVersion(); next.ProtocolVersion > maxVersion {
 		return fmt.Errorf("protocol version %d is above %d, the highest that this build knows: upgrade every node and this tool first",
-			next.ProtocolVersion, protocol.Version)
+			next.ProtocolVersion, maxVersion)
 	}
 	survey, err := netstatus.CollectSurvey(ctx, network, statusTimeout)
 	if err != nil {

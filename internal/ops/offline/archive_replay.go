@@ -57,14 +57,17 @@ func (n *Node) startReplay(ctx context.Context, p *period, scratch *storage.Stor
 	}
 	r.readBatch = p.partition.newBatchReader(ctx, r.verifier)
 	loop := r.scheduler.NewLoop()
-	r.ledger, err = versions.NewEngine(versions.Config{
+	replayEngine, err := versions.NewEngine(versions.Config{
 		Partition: partition, Verifier: r.verifier, Loop: loop, StoreLoop: loop, Store: r.store,
 		Logger: slog.Default(), Options: new(versions.DefaultOptions()),
 		ReadBatch: func(height protocol.BatchHeight) (*engine.Batch, error) {
 			return readVerifiedBatch(r.verifier, r.readBatch, height, nil)
 		},
-	}).Open(engine.ExecutorConfig{})
+	})
 	if err != nil {
+		return nil, err
+	}
+	if r.ledger, err = replayEngine.Open(engine.ExecutorConfig{}); err != nil {
 		return nil, err
 	}
 	return r, r.replayTail()

@@ -19,7 +19,7 @@ var (
 	// operation, which may still execute. It wraps no other sentinel.
 	ErrInterrupted = errors.New("operation was admitted but its outcome is unknown")
 	// ErrInvalidOperation reports an operation that cannot be admitted as it is.
-	ErrInvalidOperation = errors.New("invalid operation")
+	ErrInvalidOperation = engine.ErrInvalidOperation
 	// ErrInvalidSignature reports a signature that the required key did not make.
 	ErrInvalidSignature = errors.New("invalid signature")
 	// ErrOverloaded reports a temporary refusal to admit operations.

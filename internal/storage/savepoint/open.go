@@ -21,7 +21,7 @@ func Open(files storage.Files, isCommitted func(*Description) bool) (*Store, err
 	if err != nil {
 		return nil, fmt.Errorf("list savepoints: %w", err)
 	}
-	s := &Store{files: files, pinCounts: map[fileNumber]int{}}
+	s := &Store{files: files, isCommitted: isCommitted, pinCounts: map[fileNumber]int{}}
 	var numbers []fileNumber
 	for _, name := range names {
 		if number, isOwned := parseName(name); isOwned {
@@ -45,6 +45,21 @@ func Open(files storage.Files, isCommitted func(*Description) bool) (*Store, err
 		s.chainTables = latest.chainTables
 	}
 	return s, nil
+}
+
+// Reload replaces what s knows with what its files hold, after another Store has written them. No merge or restore of s may be running.
+func (s *Store) Reload() error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	opened, err := Open(s.files, s.isCommitted)
+	if err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.savepoints, s.chainTables = opened.savepoints, opened.chainTables
+	s.lastNumber = max(s.lastNumber, opened.lastNumber)
+	return nil
 }
 
 func parseName(name string) (number fileNumber, isOwned bool) {

@@ -11,8 +11,9 @@ import (
 // Store is the savepoints of one partition. It keeps no file open between calls, except for a Restore.
 // A failed save has an unknown outcome, so every later write fails too, until the store is opened again.
 type Store struct {
-	files  storage.Files
-	damage []error
+	files       storage.Files
+	isCommitted func(*Description) bool
+	damage      []error
 	// writeMutex orders the changes of savepoints and guards err. It is held during I/O, and mutex never is.
 	writeMutex sync.Mutex
 	err        error

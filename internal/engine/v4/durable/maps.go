@@ -1,6 +1,7 @@
 package durable
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
@@ -37,6 +38,11 @@ func RecordsOf(id protocol.ChainID) MapID { return MapID{id, chain.MapRecords} }
 // FindChain returns the chain to which the map belongs, if any.
 func (m MapID) FindChain() (id protocol.ChainID, found bool) {
 	return m.chain, m.kind == chain.MapRecords
+}
+
+// CompareMapIDs orders maps by chain, and then by kind.
+func CompareMapIDs(a, b MapID) int {
+	return cmp.Or(cmp.Compare(a.chain, b.chain), cmp.Compare(a.kind, b.kind))
 }
 
 // Layout returns the layout of the map.
@@ -126,31 +132,24 @@ func (e *MapError) Error() string { return fmt.Sprintf("%s: %v", e.ID, e.Err) }
 
 func (e *MapError) Unwrap() error { return e.Err }
 
-// SaveMaps stores the new pages of changes, in order, and lists the pages that they replace as not needed by any
-// savepoint at or above height. They are visible on return, and durable with the next savepoint. It skips a change
-// that it cannot compare with its previous version, and returns those in unreadable. err is that of a write.
-func (s *Store) SaveMaps(height protocol.BatchHeight, changes []MapChange) (unreadable []MapError, err error) {
-	for _, change := range changes {
-		if change.Current.Root() == change.Previous {
-			continue
-		}
-		previous := merkle.OpenMap(change.ID.Layout(), change.Previous, s.OpenPages(change.ID))
-		addedPages, removedRefs, err := merkle.Diff(previous, change.Current)
-		if err != nil {
-			unreadable = append(unreadable, MapError{change.ID, err})
-			continue
-		}
-		added := make([]storage.Item, len(addedPages))
-		for index, page := range addedPages {
-			added[index] = storage.Item{Key: s.LocatePage(change.ID, page.Ref), Data: page.Data}
-		}
-		removed := make([]storage.Key, len(removedRefs))
-		for index, ref := range removedRefs {
-			removed[index] = s.LocatePage(change.ID, ref)
-		}
-		if err := s.Pages.SavePages(height, added, removed); err != nil {
-			return unreadable, err
-		}
+// SaveMap stores the new pages of change. They are visible on return, and durable with the next savepoint, which
+// must receive obsolete: the pages that they replace. A *MapError means that it has written nothing, because it cannot
+// compare the versions. Any other error is that of a write.
+func (s *Store) SaveMap(height protocol.BatchHeight, change MapChange) (obsolete []storage.Key, err error) {
+	if change.Current.Root() == change.Previous {
+		return nil, nil
 	}
-	return unreadable, nil
+	previous := merkle.OpenMap(change.ID.Layout(), change.Previous, s.OpenPages(change.ID))
+	addedPages, removedRefs, err := merkle.Diff(previous, change.Current)
+	if err != nil {
+		return nil, &MapError{change.ID, err}
+	}
+	added := make([]storage.Item, len(addedPages))
+	for index, page := range addedPages {
+		added[index] = storage.Item{Key: s.LocatePage(change.ID, page.Ref), Data: page.Data}
+	}
+	for _, ref := range removedRefs {
+		obsolete = append(obsolete, s.LocatePage(change.ID, ref))
+	}
+	return obsolete, s.Pages.SavePages(height, added, nil)
 }

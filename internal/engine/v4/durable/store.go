@@ -12,6 +12,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/lab/fault"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/partition"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 	"github.com/corvane-pay/cairn/internal/storage"
 	"github.com/corvane-pay/cairn/internal/storage/savepoint"
 )
@@ -53,6 +54,16 @@ func (s *Store) AcquireLease(header *protocol.Header) *savepoint.Lease {
 	return lease
 }
 
+// ReadStoredSnapshot is savepoint.Lease.ReadStoredSnapshot for the savepoint at header.
+func (s *Store) ReadStoredSnapshot(header *protocol.Header, chain protocol.ChainID) (*v4.Snapshot, error) {
+	lease := s.AcquireLease(header)
+	if lease == nil {
+		return nil, fmt.Errorf("read the snapshot of chain %d: the savepoint at batch %d is gone", chain, header.Height)
+	}
+	defer lease.Release()
+	return lease.ReadStoredSnapshot(chain)
+}
+
 // Describe returns the argument of SaveSavepoint for the latest batch of p. It does not block.
 func Describe(p *partition.Partition) savepoint.Description {
 	return savepoint.Description{
@@ -65,12 +76,19 @@ func Describe(p *partition.Partition) savepoint.Description {
 }
 
 // SaveSavepoint durably adds the savepoint of certificate, which must be above every other. changes has what the
-// commits since the previous one have passed to their Saver, and SaveMaps must have stored all of its pages.
-func (s *Store) SaveSavepoint(certificate *protocol.Certificate, description savepoint.Description, changes *savepoint.Changes) error {
+// commits since the previous one have passed to their Saver, and SaveMap must have stored all of its pages.
+//
+// obsolete becomes garbage only after the savepoint exists. A restart from the previous one may save other versions, which need those pages.
+func (s *Store) SaveSavepoint(
+	certificate *protocol.Certificate, description savepoint.Description, changes *savepoint.Changes, obsolete []storage.Key,
+) error {
 	if err := s.Rows.Save(description, changes); err != nil {
 		return err
 	}
 	if err := s.Pages.SaveSavepoint(s.buildCommitRecord(certificate), nil, nil); err != nil {
+		return err
+	}
+	if err := s.Pages.MarkObsolete(description.Height, obsolete); err != nil {
 		return err
 	}
 	return s.Pages.Sync()

@@ -205,10 +205,13 @@ func (s *testState) addSavepoint() {
 	store, height := s.stores[0], s.executor.Header().Height
 	s.addMapChange(durable.Inbox, s.executor.Inbox().Map())
 	s.addMapChange(durable.Refunds, s.executor.Streams().Refunds())
-	unreadable, err := store.SaveMaps(height, s.mapChanges)
-	require.NoError(s.t, err)
-	require.Empty(s.t, unreadable)
-	require.NoError(s.t, store.SaveSavepoint(s.certificates[height], durable.Describe(s.executor), s.changes))
+	var obsolete []storage.Key
+	for _, change := range s.mapChanges {
+		replaced, err := store.SaveMap(height, change)
+		require.NoError(s.t, err)
+		obsolete = append(obsolete, replaced...)
+	}
+	require.NoError(s.t, store.SaveSavepoint(s.certificates[height], durable.Describe(s.executor), s.changes, obsolete))
 	require.NoError(s.t, store.CollectGarbage(height))
 	require.NoError(s.t, store.Pages.Sync())
 	s.changes, s.mapChanges = new(savepoint.Changes), nil

@@ -76,9 +76,6 @@ func (e *Execution) saveCheckpoint(c *change, leaf manifest.Leaf, saver Saver) {
 		return
 	}
 	snapshot, details := &e.scratch.snapshot, c.draft.GetDetails(&p.chains)
-	*snapshot = v4.Snapshot{Row: c.draft.Row, Unfinished: e.records[c.recordStart:c.recordEnd]}
-	if !snapshot.ExtensionHash.IsZero() {
-		snapshot.Extension = &details.Extension
-	}
+	*snapshot = newSnapshot(&c.draft.Row, details, e.records[c.recordStart:c.recordEnd])
 	saver.SaveChain(snapshot, leaf.Hash, details.RecordMap)
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/corvane-pay/cairn/internal/ledger/v4/stream"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 )
@@ -26,8 +25,13 @@ type backpressure struct {
 	hasRecipients, hasLimits bool
 }
 
+// streamBacklogs is a stream.Set or a stream.Update.
+type streamBacklogs interface {
+	GetBacklog(destination protocol.PartitionID) (messageCount, byteCount uint64)
+}
+
 // reset needs streams after the batch's acks and before its messages.
-func (b *backpressure) reset(parameters *protocol.Parameters, peers []v4.Peer, streams *stream.Update) {
+func (b *backpressure) reset(parameters *protocol.Parameters, peers []v4.Peer, streams streamBacklogs) {
 	*b = backpressure{parameters: parameters, peers: peers, isStreamFull: b.isStreamFull[:0]}
 	for partition := range peers {
 		_, byteCount := streams.GetBacklog(protocol.PartitionID(partition))
@@ -67,6 +71,29 @@ func (b *backpressure) checkMessages(messages []v4.Message) error {
 		}
 	}
 	return nil
+}
+
+// CongestionFilter applies backpressure to the operations that wait for a batch. Its zero value is ready, and reuses its memory.
+type CongestionFilter struct {
+	backpressure backpressure
+	// nextHeight is the batch to which backpressure applies.
+	nextHeight protocol.BatchHeight
+	outgoing   []v4.Message
+}
+
+// CheckOperation reports why the next batch of p, unless its acks change that, must not have operation
+// of a chain with subscribers. p must be the same in each call. The error wraps ErrCongested.
+func (f *CongestionFilter) CheckOperation(p *Partition, operation *protocol.Operation, subscribers []protocol.ChainID) error {
+	if f.nextHeight != p.header.Height+1 {
+		f.nextHeight = p.header.Height + 1
+		f.backpressure.reset(&p.config.Network.Parameters, p.state.Peers, p.streams)
+	}
+	if !f.backpressure.hasLimits {
+		return nil
+	}
+	applied := v4.Executed{Operation: *operation, Result: protocol.ResultApplied, Subscribers: subscribers}
+	f.outgoing = applied.AppendOutgoing(f.outgoing[:0], 0)
+	return f.backpressure.checkMessages(f.outgoing)
 }
 
 func newFullStreamError(destination protocol.PartitionID) error {

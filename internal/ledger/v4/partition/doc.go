@@ -9,5 +9,5 @@
 // deliveries may overlap each other, Build and Execute.
 //
 // The package checks no signature and no evidence, reads no clock, and does no I/O except
-// through Pages. It may import the formats and the other packages of ledger/v4.
+// through Pages. It may import engine, the formats and the other packages of ledger/v4.
 package partition

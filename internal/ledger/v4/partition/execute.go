@@ -200,7 +200,7 @@ func (e *Execution) executeBlock(draft *account.Draft, block *v4.Block, digests 
 			block.CongestedSubscriber, block.HasCongestedSubscriber, subscriber, isCongested)
 	}
 	for index, key := range e.verifier.keys {
-		e.Authorizations = append(e.Authorizations, Request{&block.Operations[index].Operation, digests[index], key})
+		e.Authorizations = append(e.Authorizations, Request{Operation: &block.Operations[index].Operation, Digest: digests[index], Key: key})
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/account"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/inbox"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/manifest"
@@ -14,13 +15,8 @@ import (
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 )
 
-// Request is an operation with its signed digest and the key that signs it.
-type Request struct {
-	Operation *protocol.Operation
-	Digest    v4.Hash
-	// Key is zero for a committee change, which has governance signatures instead.
-	Key protocol.PublicKey
-}
+// Request is an operation with its signed digest and the key that signs it. The key of a committee change is zero.
+type Request = engine.Request
 
 // ChainFailure is a chain whose local data could not be read.
 type ChainFailure struct {

@@ -20,24 +20,50 @@ type Repair struct {
 	details *account.Details
 	// messages holds the unfinished record and what the replayed blocks have sent.
 	messages []v4.Message
-	// unfinished commits to the record of the latest checkpoint.
-	unfinished v4.UnfinishedRef
-	replayer   blockReplayer
-	outgoing   []v4.Message
+	// ackedLengths has the latest ack of each partition in the replayed batches.
+	ackedLengths []uint64
+	checkpoint   repairedCheckpoint
+	replayer     blockReplayer
+	outgoing     []v4.Message
+}
+
+// repairedCheckpoint is the latest checkpoint that a Repair has passed. leaf is zero if the chain has none.
+type repairedCheckpoint struct {
+	leaf     v4.Hash
+	snapshot v4.Snapshot
+	records  merkle.Map
+	// hasRecord reports that snapshot.Unfinished is the certified record.
+	hasRecord bool
 }
 
 // NewRepair starts from a snapshot that the caller has verified against a certified manifest. It retains the
 // snapshot's messages. A chain that no manifest has yet starts from a snapshot with only its ID.
 func NewRepair(config Config, snapshot *v4.Snapshot) *Repair {
-	r := &Repair{config: config, row: snapshot.Row, messages: slices.Clip(snapshot.Unfinished)}
-	r.unfinished = v4.ComputeUnfinishedRef(snapshot.Unfinished)
+	r := &Repair{config: config, row: snapshot.Row, ackedLengths: make([]uint64, config.Network.PartitionCount)}
 	if snapshot.Kind == protocol.ChainPlaceholder {
 		r.row = account.NewAbsentRow(snapshot.Chain)
+		return r
 	}
 	if snapshot.Extension != nil {
 		r.details = account.NewDetails(snapshot.Extension, r.OpenRecordPages(snapshot.Chain))
 	}
+	r.setCheckpoint(v4.ComputeUnfinishedRef(snapshot.Unfinished), snapshot.Unfinished)
 	return r
+}
+
+// setCheckpoint makes r.row the latest checkpoint. record may differ from the certified unfinished.
+func (r *Repair) setCheckpoint(unfinished v4.UnfinishedRef, record []v4.Message) {
+	r.checkpoint = repairedCheckpoint{
+		leaf:      new(r.row.NewCheckpoint(r.row.ComputeHash(r.row.Chain), unfinished)).ComputeLeaf(),
+		snapshot:  v4.Snapshot{Row: r.row, Unfinished: record},
+		hasRecord: v4.ComputeUnfinishedRef(record) == unfinished,
+	}
+	if !r.row.ExtensionHash.IsZero() {
+		r.checkpoint.snapshot.Extension, r.checkpoint.records = &r.details.Extension, r.details.RecordMap
+	}
+	if r.checkpoint.hasRecord {
+		r.messages = slices.Clip(record) // Every other message has had its ack.
+	}
 }
 
 // GetDetails implements account.Source.
@@ -51,6 +77,9 @@ func (r *Repair) OpenRecordPages(chain protocol.ChainID) merkle.PageSource {
 // ReplayBatch executes the chain's block in a certified batch, if it has one. The caller passes batches in ascending
 // order, and may omit those without such a block. After an error, r is unusable.
 func (r *Repair) ReplayBatch(proposal Proposal) error {
+	for index := range proposal.Batch.Acks {
+		r.ackedLengths[proposal.Batch.Acks[index].Partition] = proposal.Batch.Acks[index].Length
+	}
 	index, found := proposal.Batch.FindBlock(r.row.Chain)
 	if !found || proposal.Header.Height <= r.row.BatchHeight || proposal.Batch.Blocks[index].IsUnopened() {
 		return nil
@@ -70,27 +99,55 @@ func (r *Repair) ReplayBatch(proposal Proposal) error {
 	if details := draft.GetChangedDetails(); details != nil {
 		r.details = details
 	}
-	sent := r.addMessages(&proposal.Batch.Body)
-	if r.unfinished = block.Unfinished; block.Checkpoint == v4.CheckpointFlag {
-		r.unfinished = v4.ComputeUnfinishedRef(sent)
+	sentCount := r.addMessages(&proposal.Batch.Body)
+	switch block.Checkpoint {
+	case v4.CheckpointFlag:
+		record := r.selectRecord(uint64(sentCount))
+		r.setCheckpoint(v4.ComputeUnfinishedRef(record), record)
+	case v4.CheckpointWithRecord:
+		r.setCheckpoint(block.Unfinished, r.selectRecord(block.Unfinished.Count))
+	case v4.NoCheckpoint:
 	}
 	return nil
 }
 
-// addMessages copies what the chain's block in body sends, and returns that in the order of a record.
-func (r *Repair) addMessages(body *v4.Body) []v4.Message {
-	parameters, start := &r.config.Network.Parameters, len(r.messages)
-	r.outgoing = body.AppendOutgoing(r.outgoing[:0], parameters)
+// addMessages copies what the chain's block in body sends, and returns the number of those messages.
+func (r *Repair) addMessages(body *v4.Body) int {
+	start := len(r.messages)
+	r.outgoing = body.AppendOutgoing(r.outgoing[:0], &r.config.Network.Parameters)
 	for _, message := range r.outgoing {
 		if message.Sender == r.row.Chain {
 			message.Data = slices.Clone(message.Data)
 			r.messages = append(r.messages, message)
 		}
 	}
-	slices.SortStableFunc(r.messages[start:], func(a, b v4.Message) int {
-		return cmp.Compare(parameters.PartitionOf(a.Recipient), parameters.PartitionOf(b.Recipient))
+	return len(r.messages) - start
+}
+
+// selectRecord returns, in the order of a record, the latest count messages without a known ack.
+// They may not be the certified record if the caller has omitted a batch with an ack.
+func (r *Repair) selectRecord(count uint64) []v4.Message {
+	getDestination := func(message *v4.Message) protocol.PartitionID { return r.config.Network.PartitionOf(message.Recipient) }
+	record := slices.DeleteFunc(slices.Clone(r.messages), func(message v4.Message) bool {
+		return uint64(message.Sequence) <= r.ackedLengths[getDestination(&message)]
 	})
-	return r.messages[start:]
+	slices.SortStableFunc(record, func(a, b v4.Message) int { return cmp.Compare(a.BlockHeight, b.BlockHeight) })
+	record = record[len(record)-int(min(count, uint64(len(record)))):]
+	slices.SortFunc(record, func(a, b v4.Message) int {
+		return cmp.Or(cmp.Compare(getDestination(&a), getDestination(&b)), cmp.Compare(a.Sequence, b.Sequence))
+	})
+	return record
+}
+
+// SaveRepaired passes the latest checkpoint of r to saver, if it is the one in the manifest and r has its
+// unfinished record. It reports whether it has. The chain need not be unavailable.
+func (p *Partition) SaveRepaired(r *Repair, saver Saver) bool {
+	leaf, found := p.manifest.Get(r.row.Chain)
+	if !found || leaf != r.checkpoint.leaf || !r.checkpoint.hasRecord {
+		return false
+	}
+	saver.SaveChain(&r.checkpoint.snapshot, leaf, r.checkpoint.records)
+	return true
 }
 
 // FinishRepair makes the chain of r available again, and fills the gaps that it has left in the streams.
@@ -112,9 +169,12 @@ func (p *Partition) FinishRepair(r *Repair) error {
 	return nil
 }
 
-// isLatestVersion compares r with whichever record of the chain's latest block p has.
+// isLatestVersion compares r with the manifest, and with whichever record of a later block p has.
 func (p *Partition) isLatestVersion(r *Repair) bool {
 	chain := r.row.Chain
+	if leaf, _ := p.manifest.Get(chain); leaf != r.checkpoint.leaf {
+		return false
+	}
 	if missed, found := p.chains.missedBlocks[chain]; found {
 		return r.row.BlockHash == missed
 	}
@@ -122,9 +182,5 @@ func (p *Partition) isLatestVersion(r *Repair) bool {
 		slot, _ := p.chains.table.Find(chain)
 		return r.row.BlockHash == p.chains.table.GetRow(slot).BlockHash
 	}
-	leaf, found := p.manifest.Get(chain)
-	if !found {
-		return r.row == account.NewAbsentRow(chain)
-	}
-	return new(r.row.NewCheckpoint(r.row.ComputeHash(chain), r.unfinished)).ComputeLeaf() == leaf
+	return r.row.Height == r.checkpoint.snapshot.Height
 }

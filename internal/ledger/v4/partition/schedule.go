@@ -21,6 +21,18 @@ func getPosition(header *protocol.Header) batchPosition {
 	return batchPosition{header.Height, header.Timestamp}
 }
 
+// CheckpointPosition locates a chain's checkpoint. It is zero for one of genesis.
+type CheckpointPosition struct {
+	Height      protocol.BlockHeight
+	BatchHeight protocol.BatchHeight
+}
+
+// queuePosition is the batch in which a chain has entered a queue and, for an uncovered chain, its checkpoint before that.
+type queuePosition struct {
+	batchPosition
+	checkpoint CheckpointPosition
+}
+
 // checkpointSchedule knows which chains need a checkpoint. It follows from the bodies alone.
 // Only Header.ReplayFrom is a rule. When a leader checkpoints is its own choice.
 type checkpointSchedule struct {
@@ -40,7 +52,7 @@ func (s *checkpointSchedule) recordCoverage(position batchPosition, body *v4.Bod
 		case block.IsCheckpoint():
 			s.uncovered.removeChain(block.Chain)
 		case !block.IsUnopened():
-			s.uncovered.addChain(block.Chain, position)
+			s.uncovered.addChain(block.Chain, queuePosition{position, CheckpointPosition{block.Height - 1, block.PreviousBatch}})
 		}
 	}
 	if position.time >= s.newer.time.Add(s.interval) {
@@ -52,7 +64,7 @@ func (s *checkpointSchedule) recordCoverage(position batchPosition, body *v4.Bod
 func (s *checkpointSchedule) recordCheckpoint(chain protocol.ChainID, position batchPosition, recordCount uint64) {
 	s.oversized.removeChain(chain)
 	if recordCount > maxIdleRecordMessages {
-		s.oversized.addChain(chain, position)
+		s.oversized.addChain(chain, queuePosition{batchPosition: position})
 	}
 }
 
@@ -106,19 +118,19 @@ type chainQueue struct {
 
 type queueNode struct {
 	chain          protocol.ChainID
-	position       batchPosition
+	position       queuePosition
 	previous, next uint32
 }
 
-func (q *chainQueue) findChain(chain protocol.ChainID) (batchPosition, bool) {
+func (q *chainQueue) findChain(chain protocol.ChainID) (queuePosition, bool) {
 	if index, found := q.indexes[chain]; found {
 		return q.nodes[index].position, true
 	}
-	return batchPosition{}, false
+	return queuePosition{}, false
 }
 
 // addChain appends chain, unless q has it.
-func (q *chainQueue) addChain(chain protocol.ChainID, position batchPosition) {
+func (q *chainQueue) addChain(chain protocol.ChainID, position queuePosition) {
 	if _, found := q.indexes[chain]; found {
 		return
 	}
@@ -148,8 +160,8 @@ func (q *chainQueue) removeChain(chain protocol.ChainID) {
 	node.next, q.free = q.free, index
 }
 
-func (q *chainQueue) iterateChains() iter.Seq2[protocol.ChainID, batchPosition] {
-	return func(yield func(protocol.ChainID, batchPosition) bool) {
+func (q *chainQueue) iterateChains() iter.Seq2[protocol.ChainID, queuePosition] {
+	return func(yield func(protocol.ChainID, queuePosition) bool) {
 		if len(q.indexes) == 0 {
 			return
 		}

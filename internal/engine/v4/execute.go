@@ -1,0 +1,198 @@
+package v4
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/engine"
+	"github.com/corvane-pay/cairn/internal/ledger/v4/partition"
+	"github.com/corvane-pay/cairn/internal/ledger/v4/stream"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
+)
+
+// batchExecutor builds and executes the next batch. It changes nothing, except that it refuses a chain that it cannot read.
+type batchExecutor struct {
+	state *chainState
+	// spare is the memory of an execution that has been committed or has failed, or nil.
+	spare *partition.Execution
+	// streams is nil before StartStreams.
+	streams *streams
+}
+
+// execution implements engine.Execution.
+type execution struct {
+	result *partition.Execution
+	batch  *v4.Batch
+	// header and epoch suffice to execute batch again.
+	header protocol.Header
+	epoch  *protocol.EpochRecord
+}
+
+func (e *execution) Body() engine.Body                { return body{e.batch} }
+func (e *execution) Authorizations() []engine.Request { return e.result.Authorizations }
+
+func (e *execution) IterateOutcomes(yield func(*engine.Request, engine.Outcome) bool) {
+	requests := e.result.Authorizations
+	for blockIndex := range e.batch.Blocks {
+		block := &e.batch.Blocks[blockIndex]
+		if len(block.Operations) == 0 || len(requests) == 0 || requests[0].Operation.Chain != block.Chain {
+			continue
+		}
+		for index := range block.Operations {
+			shortDigest := [v4.ShortDigestBytes]byte(requests[index].Digest[:])
+			if !yield(&requests[index], newOutcome(block.Operations[index].Result, block.Height, e.header.Height, shortDigest)) {
+				return
+			}
+		}
+		requests = requests[len(block.Operations):]
+	}
+}
+
+func newOutcome(
+	result protocol.Result, blockHeight protocol.BlockHeight, batchHeight protocol.BatchHeight, shortDigest [v4.ShortDigestBytes]byte,
+) engine.Outcome {
+	outcome := engine.Outcome{Result: result, BlockHeight: blockHeight, BatchHeight: batchHeight, DigestSize: v4.ShortDigestBytes}
+	copy(outcome.Digest[:], shortDigest[:])
+	return outcome
+}
+
+// runExecution gives run the memory for its result.
+func (b *batchExecutor) runExecution(run func(*partition.Execution) error) (*partition.Execution, error) {
+	if b.state.failure != nil {
+		return nil, b.state.failure
+	}
+	result := b.spare
+	if b.spare = nil; result == nil {
+		result = new(partition.Execution)
+	}
+	err := run(result)
+	for _, failure := range result.Failures {
+		b.state.refuseChain(failure.Chain, failure.Err)
+	}
+	result.Failures = nil // A repair can end before the commit.
+	if err != nil {
+		b.spare = result
+		return nil, translateError(err)
+	}
+	return result, nil
+}
+
+// Build implements engine.BatchExecutor.
+func (b *batchExecutor) Build(input engine.BuildInput, header *protocol.Header) (engine.Execution, error) {
+	state, selection := b.state, input.Selection.(*stream.Selection)
+	header.Network, header.Partition = state.network.ID, state.config.Partition
+	header.Epoch, header.Height = input.Epoch.Epoch, state.partition.Header().Height+1
+	header.Timestamp, header.Nonce = input.Timestamp, input.Nonce
+	options := &state.config.Options
+	offered := &partition.Input{
+		Epoch: input.Epoch, EpochChange: input.EpochChange, Operations: input.Operations, Checkpoints: input.Checkpoints, Skip: input.Skip,
+		Acks: slices.Clone(selection.Acks), Arrivals: make([][]v4.Message, state.network.PartitionCount), StreamRoom: selection.StreamRoom,
+		Limits: partition.Limits{Bytes: options.MaxBatchBytes, Checkpoints: chooseLimit(input.MaxCheckpoints, options.MaxBatchCheckpoints)},
+	}
+	for _, arrival := range selection.Arrivals {
+		offered.Arrivals[arrival.Partition] = arrival.Messages
+	}
+	result, err := b.runExecution(func(e *partition.Execution) error { return state.partition.Build(e, header, offered) })
+	if err != nil {
+		return nil, err
+	}
+	batch := result.TakeBatch()
+	takenCounts := make([]uint64, state.network.PartitionCount)
+	for _, incoming := range batch.Incoming {
+		takenCounts[incoming.Partition] = incoming.Count
+	}
+	for source, count := range takenCounts {
+		selection.CutRange(protocol.PartitionID(source), count)
+	}
+	return &execution{result: result, batch: batch, header: *header, epoch: input.Epoch}, nil
+}
+
+// Execute implements engine.BatchExecutor.
+func (b *batchExecutor) Execute(header *protocol.Header, offered engine.Body) (engine.Execution, error) {
+	return b.executeBody(header, offered, false)
+}
+
+// ExecuteCertified implements engine.BatchExecutor.
+func (b *batchExecutor) ExecuteCertified(header *protocol.Header, offered engine.Body) (engine.Execution, error) {
+	return b.executeBody(header, offered, true)
+}
+
+// ExecuteProposal implements engine.BatchExecutor.
+func (b *batchExecutor) ExecuteProposal(
+	header *protocol.Header, offered engine.Body, evidence []byte,
+) (engine.Execution, []protocol.Hash, error) {
+	executed, err := b.executeBody(header, offered, false)
+	if err != nil {
+		return nil, nil, err
+	}
+	result, state := executed.(*execution).result, b.state
+	missing, err := result.Streams().VerifyEvidence(state.config.Verifier, state.partition.Header(), header, evidence)
+	if err != nil {
+		b.spare = result
+		if _, isMismatch := errors.AsType[*stream.MismatchError](err); isMismatch && b.streams != nil {
+			state.config.Loop.Post(func() { b.streams.RecordMismatch(err) })
+		}
+		return nil, nil, err
+	}
+	return executed, missing, nil
+}
+
+func (b *batchExecutor) executeBody(header *protocol.Header, offered engine.Body, isCertified bool) (engine.Execution, error) {
+	batch, err := unwrapBody(header, offered)
+	if err != nil {
+		return nil, err
+	}
+	epoch, isKnown := b.state.config.Verifier.FindEpoch(header.Epoch)
+	if !isKnown {
+		return nil, fmt.Errorf("execute batch %d of partition %d: %w %d", header.Height, header.Partition, protocol.ErrUnknownEpoch, header.Epoch)
+	}
+	e := &execution{batch: batch, header: *header, epoch: epoch}
+	if e.result, err = b.executeBatch(e, isCertified); err != nil {
+		return nil, err
+	}
+	return e, nil
+}
+
+func (b *batchExecutor) executeBatch(e *execution, isCertified bool) (*partition.Execution, error) {
+	proposal := partition.Proposal{Header: &e.header, Batch: e.batch, Epoch: e.epoch, IsCertified: isCertified}
+	return b.runExecution(func(result *partition.Execution) error { return b.state.partition.Execute(result, proposal) })
+}
+
+// ListExcluded implements engine.BatchExecutor.
+func (b *batchExecutor) ListExcluded(executed engine.Execution, areAuthorized func([]engine.Request) bool) []protocol.ChainID {
+	e := executed.(*execution)
+	if b.state.failure != nil {
+		var excluded []protocol.ChainID
+		for index := range e.batch.Blocks {
+			excluded = append(excluded, e.batch.Blocks[index].Chain)
+		}
+		return excluded
+	}
+	b.executeRepairedChains(e, areAuthorized)
+	return e.result.ListExcluded()
+}
+
+// executeRepairedChains executes the batch again if it excludes a chain that runs now. Otherwise a locked batch might never
+// reach a quorum. It keeps the earlier result if the new one is invalid, or if its additional operations fail areAuthorized.
+// That is nil for a certified batch.
+func (b *batchExecutor) executeRepairedChains(e *execution, areAuthorized func([]engine.Request) bool) {
+	if !slices.ContainsFunc(e.result.ListExcluded(), b.state.IsRunning) {
+		return
+	}
+	result, err := b.executeBatch(e, areAuthorized == nil)
+	if err != nil {
+		return
+	}
+	isChecked := map[protocol.ChainID]bool{}
+	for _, request := range e.result.Authorizations {
+		isChecked[request.Operation.Chain] = true
+	}
+	unchecked := slices.DeleteFunc(slices.Clone(result.Authorizations), func(request engine.Request) bool {
+		return isChecked[request.Operation.Chain]
+	})
+	if areAuthorized == nil || areAuthorized(unchecked) {
+		e.result = result
+	}
+}

@@ -1,0 +1,331 @@
+package v4
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync/atomic"
+
+	"github.com/corvane-pay/cairn/internal/engine"
+	"github.com/corvane-pay/cairn/internal/engine/v4/durable"
+	"github.com/corvane-pay/cairn/internal/ledger/v4/manifest"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/merkle"
+	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
+	"github.com/corvane-pay/cairn/internal/storage"
+	"github.com/corvane-pay/cairn/internal/storage/savepoint"
+)
+
+// maxQueuedSavepoints is the backlog at which commits wait for the store even if their batches are small.
+const maxQueuedSavepoints = 1024
+
+var errMergeCanceled = errors.New("the executor is closed")
+
+// saver collects the checkpoints of an interval in memory, and writes each savepoint outside the loop, one at a time.
+// It implements partition.Saver.
+type saver struct {
+	state *chainState
+	// current is the savepoint that commits add to. queue[0], if any, is being written. state.mutex guards both fields.
+	current *pendingSavepoint
+	queue   []*pendingSavepoint
+	durable engine.Savepoint
+	// storedRoots has the stored version of each map, and an element for each chain that has had records.
+	storedRoots map[durable.MapID]merkle.Ref
+	// omitted holds the chains whose latest checkpoint neither the store nor a pending savepoint has.
+	omitted map[protocol.ChainID]bool
+	// failedChains holds the saves of the current commit that have failed, and newOmissions the chains that it has omitted.
+	failedChains []chainFailure
+	newOmissions []protocol.ChainID
+	// committedBytes is the total size of the committed batches.
+	committedBytes uint64
+	effects        stoppedEffects
+	isMerging      bool
+	// isMergeCanceled is the only field that a merge reads.
+	isMergeCanceled atomic.Bool
+}
+
+type chainFailure struct {
+	chain protocol.ChainID
+	err   error
+}
+
+// pendingSavepoint is what has changed since the savepoint before it. The fields from certificate on are set when it is queued.
+type pendingSavepoint struct {
+	changes savepoint.Changes
+	maps    map[durable.MapID]pendingMap
+	// rewritesRefunds reports that the stored refunds are damaged.
+	rewritesRefunds bool
+
+	certificate *protocol.Certificate
+	description savepoint.Description
+	// queueOffset is the saver's committedBytes when the savepoint was queued.
+	queueOffset uint64
+}
+
+type pendingMap struct {
+	version merkle.Map
+	// leaf is that of the checkpoint to which a map of records belongs.
+	leaf manifest.Leaf
+}
+
+func newPendingSavepoint() *pendingSavepoint {
+	return &pendingSavepoint{maps: map[durable.MapID]pendingMap{}}
+}
+
+func newSaver(state *chainState, loaded *durable.State) *saver {
+	s := &saver{state: state, current: newPendingSavepoint(), omitted: map[protocol.ChainID]bool{}}
+	s.setDurable(loaded.Certificate, loaded.Unsaved)
+	restored := loaded.Restorer.State()
+	s.storedRoots = map[durable.MapID]merkle.Ref{durable.Inbox: restored.Inbox, durable.Refunds: restored.Refunds}
+	for id, root := range loaded.RecordRoots {
+		s.storedRoots[durable.RecordsOf(id)] = root
+	}
+	for _, missing := range loaded.Missing {
+		s.omitted[missing.Chain] = true
+	}
+	return s
+}
+
+func (s *saver) setDurable(certificate *protocol.Certificate, unsaved []savepoint.Unsaved) {
+	s.durable = engine.Savepoint{Certificate: certificate}
+	for _, chain := range unsaved {
+		s.durable.Unsaved = append(s.durable.Unsaved, engine.UnsavedChain{Chain: chain.Chain, ReplayFrom: chain.ReplayFrom})
+	}
+}
+
+// SaveChain implements partition.Saver. A failure takes effect with the next handleOmissions.
+func (s *saver) SaveChain(snapshot *v4.Snapshot, hash v4.Hash, records merkle.Map) {
+	leaf := manifest.Leaf{Chain: snapshot.Chain, Hash: hash}
+	if err := s.state.store.DrawChainSave(leaf.Chain); err != nil {
+		s.failedChains = append(s.failedChains, chainFailure{leaf.Chain, fmt.Errorf("save checkpoint %d: %w", snapshot.Height, err)})
+		s.OmitChain(leaf, s.findReplayStart(snapshot))
+		return
+	}
+	s.current.changes.AddSnapshot(snapshot, hash)
+	delete(s.omitted, leaf.Chain)
+	id := durable.RecordsOf(leaf.Chain)
+	root, hasHadRecords := s.storedRoots[id]
+	if hasHadRecords || snapshot.Extension != nil && !snapshot.Extension.Records.IsZero() {
+		s.storedRoots[id] = root
+		s.current.maps[id] = pendingMap{records, leaf}
+	}
+}
+
+// findReplayStart returns the first batch with a block between the chain's previous checkpoint and snapshot.
+func (s *saver) findReplayStart(snapshot *v4.Snapshot) protocol.BatchHeight {
+	if uncovered, found := s.state.partition.FindUncovered(snapshot.Chain); found {
+		return min(uncovered.BatchHeight, snapshot.BatchHeight)
+	}
+	return snapshot.BatchHeight
+}
+
+// OmitChain implements partition.Saver.
+func (s *saver) OmitChain(leaf manifest.Leaf, replayFrom protocol.BatchHeight) {
+	s.current.changes.OmitChain(leaf, replayFrom)
+	s.omitted[leaf.Chain] = true
+	s.newOmissions = append(s.newOmissions, leaf.Chain)
+}
+
+// SaveSegment implements partition.Saver.
+func (s *saver) SaveSegment(index uint64, segment []byte) {
+	s.current.changes.AddSegment(index, segment)
+}
+
+// handleOmissions must follow each use of the saver as a partition.Saver. It stops each chain whose save has failed (P3), and
+// requests the repair of any other that was omitted, because no later checkpoint may come. Like the end of any write,
+// that follows the answers to the batch's clients, and precedes a restore.
+func (s *saver) handleOmissions() {
+	failed, omissions := s.failedChains, s.newOmissions
+	if len(omissions) == 0 {
+		return
+	}
+	s.failedChains, s.newOmissions = nil, nil
+	s.state.config.StoreLoop.Offload(func() {}, func() {
+		for _, failure := range failed {
+			s.state.disableChain(failure.chain, engine.StateStopped, failure.err)
+		}
+		for _, id := range omissions {
+			s.state.requestRepair(id)
+		}
+	})
+}
+
+// recordBatch follows the commit of batch.
+func (s *saver) recordBatch(batch *v4.Batch, isSavepoint bool) {
+	s.handleOmissions()
+	s.committedBytes += uint64(len(batch.Encoded))
+	s.effects.recordBatch(s.state, batch)
+	if !isSavepoint {
+		return
+	}
+	p, queued := s.state.partition, s.current
+	queued.certificate, queued.description = s.state.certificate, durable.Describe(p)
+	queued.queueOffset = s.committedBytes
+	queued.maps[durable.Inbox] = pendingMap{version: p.Inbox().Map()}
+	queued.maps[durable.Refunds] = pendingMap{version: p.Streams().Refunds()}
+	s.state.mutex.Lock()
+	s.current, s.queue = newPendingSavepoint(), append(s.queue, queued)
+	s.state.mutex.Unlock()
+	if len(s.queue) == 1 {
+		s.startWrite()
+	}
+}
+
+// startWrite writes queue[0]. A failure stops every chain, and counts even after Close, because it must outlast the executor (P3).
+func (s *saver) startWrite() {
+	if !s.state.isActive() {
+		return
+	}
+	write := savepointWrite{store: s.state.store, pendingSavepoint: s.queue[0]}
+	if write.rewritesRefunds {
+		delete(s.storedRoots, durable.Refunds)
+	}
+	for _, id := range slices.SortedFunc(maps.Keys(write.maps), durable.CompareMapIDs) {
+		write.mapChanges = append(write.mapChanges, durable.MapChange{ID: id, Previous: s.storedRoots[id], Current: write.maps[id].version})
+	}
+	var err error
+	s.state.config.StoreLoop.Offload(func() { err = write.writeSavepoint() }, func() {
+		if err != nil {
+			s.state.stopAll(err)
+		} else if s.state.isActive() {
+			s.finishWrite(&write)
+		}
+	})
+}
+
+// savepointWrite is the offloaded part of a save.
+type savepointWrite struct {
+	*pendingSavepoint
+	store      *durable.Store
+	mapChanges []durable.MapChange
+	// unreadable holds the records that could not be saved, and unsaved the chains that the savepoint lacks.
+	unreadable map[durable.MapID]error
+	unsaved    []savepoint.Unsaved
+}
+
+func (w *savepointWrite) writeSavepoint() error {
+	var obsolete []storage.Key
+	w.unreadable = map[durable.MapID]error{}
+	for _, change := range w.mapChanges {
+		replaced, err := w.store.SaveMap(w.description.Height, change)
+		if isUnreadable(err) && !change.Previous.IsZero() {
+			change.Previous = merkle.Ref{} // The damage may be only in the previous version, whose pages then stay.
+			replaced, err = w.store.SaveMap(w.description.Height, change)
+		}
+		if _, isOfChain := change.ID.FindChain(); isOfChain && isUnreadable(err) {
+			w.unreadable[change.ID] = err
+			w.changes.OmitChain(w.maps[change.ID].leaf, 0)
+		} else if err != nil {
+			return fmt.Errorf("save batch %d: %w", w.description.Height, err)
+		}
+		obsolete = append(obsolete, replaced...)
+	}
+	if err := w.store.SaveSavepoint(w.certificate, w.description, &w.changes, obsolete); err != nil {
+		return err
+	}
+	w.unsaved = w.store.Rows.FindLatest().Unsaved
+	return nil
+}
+
+func isUnreadable(err error) bool {
+	_, isMapError := errors.AsType[*durable.MapError](err)
+	return isMapError
+}
+
+func (s *saver) finishWrite(write *savepointWrite) {
+	state := s.state
+	s.setDurable(write.certificate, write.unsaved)
+	state.mutex.Lock()
+	s.queue = slices.Delete(s.queue, 0, 1)
+	for _, change := range write.mapChanges {
+		if write.unreadable[change.ID] != nil {
+			continue
+		}
+		s.storedRoots[change.ID] = change.Current.Root()
+		if id, isOfChain := change.ID.FindChain(); isOfChain {
+			state.partition.ReleaseRecords(id, change.Current)
+		} else if change.ID == durable.Inbox {
+			state.partition.Inbox().Release(change.Current)
+		}
+	}
+	state.mutex.Unlock()
+	for _, change := range write.mapChanges {
+		if err := write.unreadable[change.ID]; err != nil {
+			id, _ := change.ID.FindChain()
+			s.omitted[id] = true
+			state.refuseChain(id, err)
+		}
+	}
+	if len(s.queue) > 0 {
+		s.startWrite()
+	}
+	s.startMerge()
+}
+
+// startMerge combines the tables of the savepoints if that is due. A failure loses nothing, and the next save tries again.
+func (s *saver) startMerge() {
+	rows := s.state.store.Rows
+	if s.isMerging || !rows.IsMergeDue() {
+		return
+	}
+	s.isMerging = true
+	checkCanceled := func(int) error {
+		if s.isMergeCanceled.Load() {
+			return errMergeCanceled
+		}
+		return nil
+	}
+	var err error
+	s.state.config.StoreLoop.Offload(func() { err = rows.Merge(checkCanceled) }, func() {
+		s.isMerging = false
+		if err != nil && s.state.isActive() {
+			s.state.config.Logger.Warn("cannot merge the savepoint files", "error", err)
+		}
+	})
+}
+
+// hasPendingRecords reports whether a savepoint that is not durable yet has records of the chain.
+func (s *saver) hasPendingRecords(id protocol.ChainID) bool {
+	hasRecords := func(pending *pendingSavepoint) bool {
+		_, found := pending.maps[durable.RecordsOf(id)]
+		return found
+	}
+	return hasRecords(s.current) || slices.ContainsFunc(s.queue, hasRecords)
+}
+
+// countBacklogBytes returns the size of the batches since the oldest savepoint that is not durable.
+func (s *saver) countBacklogBytes() uint64 {
+	if len(s.queue) == 0 {
+		return 0
+	}
+	return s.committedBytes - s.queue[0].queueOffset
+}
+
+// IsSaveBacklogFull implements engine.Saver.
+func (s *saver) IsSaveBacklogFull() bool {
+	return len(s.queue) >= maxQueuedSavepoints || s.countBacklogBytes() > s.state.config.Options.MaxSaveBacklogBytes
+}
+
+// readSnapshot returns the checkpoint with leaf, from a pending savepoint or else from a durable one. It is safe for
+// concurrent use. The error wraps engine.ErrVersionExpired if neither has it.
+func (s *saver) readSnapshot(leaf manifest.Leaf) (*v4.Snapshot, error) {
+	s.state.mutex.RLock()
+	pending := append(slices.Clone(s.queue), s.current)
+	s.state.mutex.RUnlock()
+	for _, each := range slices.Backward(pending) {
+		if snapshot, err := each.changes.FindSnapshot(leaf); snapshot != nil || err != nil {
+			return snapshot, err
+		}
+	}
+	var firstErr error
+	for _, stored := range slices.Backward(s.state.store.Pages.ListSavepoints()) {
+		snapshot, err := s.state.store.ReadStoredSnapshot(&stored.Certificate.Header, leaf.Chain)
+		if err == nil && new(snapshot.ComputeCheckpoint()).ComputeLeaf() == leaf.Hash {
+			return snapshot, nil
+		}
+		firstErr = cmp.Or(firstErr, err)
+	}
+	return nil, errors.Join(fmt.Errorf("%w: no savepoint has that checkpoint of chain %d", engine.ErrVersionExpired, leaf.Chain), firstErr)
+}

@@ -1,0 +1,42 @@
+package v4
+
+import (
+	"github.com/corvane-pay/cairn/internal/engine"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
+	"github.com/corvane-pay/cairn/internal/replica/streaming"
+)
+
+// streams implements engine.StreamProvider.
+type streams struct {
+	*streaming.Service
+	state *chainState
+}
+
+// StartStreams implements engine.Executor.
+func (x *Executor) StartStreams(callbacks engine.StreamConfig, tip *protocol.Certificate) engine.StreamProvider {
+	config, p := x.config, x.partition
+	service := streaming.Start(streaming.Config{
+		Partition: config.Partition, Self: config.Self, Verifier: config.Verifier, Loop: config.Loop,
+		Streams: p.Streams(), Inbox: p.Inbox(),
+		GetPeers: func() []v4.Peer { return p.State().Peers }, GetCongestion: p.Congestion,
+		CanConsume: func(id protocol.ChainID) bool { return x.IsRunning(id) && !callbacks.IsChainBlocked(id) },
+		HasSubscribers: func(id protocol.ChainID) bool {
+			_, details, err := p.ReadChain(id)
+			return err == nil && len(details.Subscribers) > 0
+		},
+		GetBatchLimit: callbacks.GetBatchLimit, Send: x.engine.sendStreamMessage,
+		Logger: config.Logger, Rand: config.Rand, RetryInterval: config.Options.StreamRetryInterval,
+	}, tip)
+	x.batchExecutor.streams = &streams{service, x.chainState}
+	return x.batchExecutor.streams
+}
+
+// HandleMessage keeps the readers outside the loop away while a payload can fill a gap.
+func (s *streams) HandleMessage(from protocol.PublicKey, payload []byte) error {
+	if s.state.partition.Streams().HasGap() {
+		s.state.mutex.Lock()
+		defer s.state.mutex.Unlock()
+	}
+	return s.Service.HandleMessage(from, payload)
+}
