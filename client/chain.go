@@ -2,17 +2,13 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
-	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/protocol/codec"
-	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -99,20 +95,20 @@ func (c *Client) verifyChainPage(ctx context.Context, partition PartitionID, ids
 
 func (c *Client) verifyChain(ctx context.Context, id ChainID, response *cairnv1.ProvenChain, certificate *protocol.Certificate) error {
 	reported := response.Chain
-	block, batchHeight, err := c.verifyLatestBlock(ctx, id, response, certificate)
+	block, err := c.verifyLatestBlock(ctx, id, response, certificate)
 	if err != nil {
 		return err
 	}
-	state, stateHash, err := chain.DecodeState(id, response.Proof.GetState())
+	state, stateHash, err := decodeState(id, response.Proof.GetState(), &certificate.Header)
 	if err != nil {
 		return err
 	}
-	proven := apiconv.DescribeState(id, state, stateHash)
-	proven.Height, proven.BlockHash, proven.BatchHeight = uint64(block.Height), block.ComputeHash().String(), uint64(batchHeight)
+	proven := apiconv.DescribeAccount(id, state, stateHash)
+	proven.Height, proven.BlockHash, proven.BatchHeight = uint64(block.height), block.hash.String(), uint64(block.batchHeight)
 	proven.CheckpointHeight, proven.OutboxMessages = reported.GetCheckpointHeight(), reported.GetOutboxMessages()
 	normalizeReport(reported, proven)
-	if stateHash != block.StateHash || !proto.Equal(proven, reported) {
-		return fmt.Errorf("it differs from the certified block at height %d", block.Height)
+	if stateHash != block.stateHash || !proto.Equal(proven, reported) {
+		return fmt.Errorf("it differs from the certified block at height %d", block.height)
 	}
 	return nil
 }
@@ -130,37 +126,21 @@ func normalizeReport(reported, proven *cairnv1.Chain) {
 	}
 }
 
-// verifyLatestBlock returns the block of a ChainProof and its batch height. Both are certified if hasCertificateProof.
+// verifyLatestBlock returns the block of a ChainProof, which is certified if hasCertificateProof.
 func (c *Client) verifyLatestBlock(ctx context.Context, id ChainID, response *cairnv1.ProvenChain, certificate *protocol.Certificate,
-) (*protocol.Block, BatchHeight, error) {
-	if encoded := response.Proof.GetBlockProof(); len(encoded) > 0 {
-		batchHeight := BatchHeight(response.Chain.GetBatchHeight())
-		if batchHeight < certificate.Header.ReplayFrom {
-			return nil, 0, fmt.Errorf("a checkpoint has followed the block in batch %d", batchHeight)
-		}
-		proof, err := c.decodeBlockProof(ctx, encoded, id, batchHeight)
-		if err != nil {
-			return nil, 0, err
-		}
-		return proof.Block, batchHeight, nil
+) (latestBlock, error) {
+	encoded, batchHeight := response.Proof.GetBlockProof(), BatchHeight(response.Chain.GetBatchHeight())
+	switch {
+	case len(encoded) == 0 && certificate.Header.HasVersion(protocol.Version4):
+		return verifyCheckpointLeaf(id, response.Proof, certificate.Header.ManifestRoot)
+	case len(encoded) == 0:
+		return verifyCheckpointBlock(id, response.Proof, certificate.Header.ManifestRoot, batchHeight)
+	case batchHeight < certificate.Header.ReplayFrom:
+		return latestBlock{}, fmt.Errorf("a checkpoint has followed the block in batch %d", batchHeight)
 	}
-	block, err := codec.Decode[protocol.Block](response.Proof.GetCheckpointBlock())
+	proof, err := c.decodeBlockProof(ctx, encoded, id, batchHeight)
 	if err != nil {
-		return nil, 0, err
+		return latestBlock{}, err
 	}
-	if !hasCertificateProof(response.Proof) {
-		return block, BatchHeight(response.Chain.GetBatchHeight()), nil
-	}
-	pages, err := codec.Decode[merkle.MapProof](response.Proof.GetManifestProof())
-	if err != nil {
-		return nil, 0, err
-	}
-	entry, err := protocol.VerifyManifestProof(*pages, certificate.Header.ManifestRoot, id)
-	if err != nil {
-		return nil, 0, err
-	}
-	if entry.BlockHash != block.ComputeHash() {
-		return nil, 0, errors.New("the manifest lists another checkpoint block")
-	}
-	return block, entry.BatchHeight, nil
+	return describeLatestBlock(proof.Block, batchHeight), nil
 }

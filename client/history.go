@@ -11,8 +11,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
-	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/protocol/formats"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -54,7 +53,7 @@ func (c *Client) GetBlock(ctx context.Context, id ChainID, height BlockHeight, b
 
 // decodeBlockProof decodes and verifies the proof of a block of chain id in the batch at batchHeight.
 func (c *Client) decodeBlockProof(ctx context.Context, encoded []byte, id ChainID, batchHeight BatchHeight) (*BlockProof, error) {
-	proof, err := codec.Decode[BlockProof](encoded)
+	proof, err := formats.DecodeBlockProof(encoded)
 	if err != nil {
 		return nil, newProofError("proof of a block of chain %d: %v", id, err)
 	}
@@ -175,7 +174,7 @@ func (c *Client) decodeBatch(ctx context.Context, response *cairnv1.StreamBatche
 	if err != nil {
 		return nil, err
 	}
-	batch, err := protocol.DecodeCertifiedBatch(c.network, partition, certificate, response.Body)
+	batch, err := formats.DecodeBatch(c.network, partition, certificate, response.Body)
 	if err != nil {
 		return nil, newProofError("body of batch %d of partition %d: %v", height, partition, err)
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/protocol/formats"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -44,7 +45,7 @@ func (c *Client) DecodeLockedBatch(ctx context.Context, partition PartitionID, r
 	if err := c.verifyWithEpochs(ctx, lock, func() error { return c.verifier.VerifyLock(lock) }); err != nil {
 		return nil, err
 	}
-	return protocol.DecodeCertifiedBatch(c.network, partition, lock, response.LockedBody)
+	return formats.DecodeBatch(c.network, partition, lock, response.LockedBody)
 }
 
 // DecodeResumeStatement verifies an element of GetRecoveryLogResponse.ResumeStatements.

@@ -47,7 +47,7 @@ type ConsumedMessage struct {
 	IsRefunded bool
 }
 
-// BlockBody is a Body in the format of versions 1 to 3, whose blocks have their own proofs and receipts.
+// BlockBody is a Body that has the form in which readers of history see every version. See package formats.
 type BlockBody interface {
 	Body
 	// Unwrap returns the decoded form.

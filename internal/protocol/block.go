@@ -75,8 +75,11 @@ func (c *Checkpoint) Decode(reader *codec.Reader) {
 }
 
 // Block is one step of a chain: it consumes messages, then executes operations.
-// A checkpoint block has neither.
+// Before Version4, a checkpoint block has neither.
 type Block struct {
+	// Original, unless it is nil, is the certified block from which the other fields are derived. It gives the encoding and the hash.
+	Original OriginalBlock
+
 	Consumed   []Message
 	Operations []ExecutedOperation
 	Outgoing   []Message
@@ -90,11 +93,23 @@ type Block struct {
 }
 
 // ComputeHash returns the block's leaf in a header's BlocksRoot.
-func (b *Block) ComputeHash() Hash { return ComputeBlockHash(b.AppendTo(make([]byte, 0, 512))) }
+func (b *Block) ComputeHash() Hash {
+	if b.Original != nil {
+		return b.Original.ComputeHash()
+	}
+	return ComputeBlockHash(b.appendFields(make([]byte, 0, 512)))
+}
 
-// AppendTo implements codec.Encoder. It avoids the generic list helpers, which
-// would move the buffer of ComputeHash to the heap.
+// AppendTo implements codec.Encoder.
 func (b *Block) AppendTo(buffer []byte) []byte {
+	if b.Original != nil {
+		return b.Original.AppendTo(buffer)
+	}
+	return b.appendFields(buffer)
+}
+
+// appendFields avoids the generic list helpers, which would move the buffer of ComputeHash to the heap.
+func (b *Block) appendFields(buffer []byte) []byte {
 	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, b.Chain), b.Height)
 	buffer = codec.AppendUvarint(append(buffer, b.Previous[:]...), b.PreviousBatch)
 	buffer = append(buffer, b.StateHash[:]...)

@@ -22,6 +22,8 @@ type Body struct {
 	EmittedAcks []Ack
 	// EpochChange switches the partition to the next epoch after this batch.
 	EpochChange *EpochChange
+	// Original, unless it is nil, is the certified body from which the other fields are derived. Such a Body is only for reading.
+	Original OriginalBody
 }
 
 // CompareEmittedAcks orders acks by recipient, then by sender.

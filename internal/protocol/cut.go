@@ -82,6 +82,10 @@ func (s *cutSearch) readBatch(partition int, height BatchHeight) (*CertifiedBatc
 	if err != nil {
 		return nil, fmt.Errorf("partition %d: batch %d: %w", partition, height, err)
 	}
+	if header := &batch.Certificate.Header; header.HasVersion(Version4) { // It has streams instead of channels.
+		return nil, fmt.Errorf("%w: batch %d of partition %d has protocol version %d, expected at most %d",
+			ErrInvalidBody, height, partition, header.GetVersion(), Version3)
+	}
 	return batch, nil
 }
 

@@ -67,6 +67,7 @@ func forEachAlteration(value reflect.Value, path string, check func(path string)
 				forEachAlteration(value.Index(index), path, check)
 			}
 		}
+	case value.Kind() == reflect.Interface: // An Original is nil in versions 1 to 3.
 	case value.Kind() != reflect.Pointer:
 		original := reflect.ValueOf(value.Interface())
 		alterScalar(value)

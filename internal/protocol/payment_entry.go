@@ -71,6 +71,10 @@ func (e *PaymentEntry) Decode(reader *codec.Reader) {
 
 // listPayments resets list to the payments of b.
 func (b *Body) listPayments(list *PaymentList, nonce Salt) {
+	if b.Original != nil {
+		b.Original.ListPayments(list, nonce)
+		return
+	}
 	list.Reset(nonce)
 	for blockIndex := range b.Blocks {
 		block := &b.Blocks[blockIndex]

@@ -6,6 +6,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -33,13 +34,14 @@ func verifyEntries(verifier *protocol.Verifier, sender protocol.ChainID, id prot
 		proofs[index] = proof
 	}
 	origin := &proofs[0].Entry
+	epoch, _ := verifier.FindEpoch(proofs[0].Header.Epoch) // Its committee has verified the proof.
 	if origin.Kind != protocol.EntryExecuted || origin.Chain != sender || origin.LegID.OperationID != id {
 		return nil, fmt.Errorf("%w %v of chain %d", ErrNoOperation, id, sender)
 	}
 	payment := describeExecution(proofs[0])
 	for index, proof := range proofs[1:] {
 		entry := &proof.Entry
-		if next, isInFlight := findNextChain(origin, &proofs[index].Entry); !isInFlight || entry.Chain != next ||
+		if next, isInFlight := findNextChain(origin, &proofs[index].Entry, epoch); !isInFlight || entry.Chain != next ||
 			entry.LegID != origin.LegID || !canFollow(entry, &proofs[index].Entry) {
 			return nil, fmt.Errorf("entry %d (%v on chain %d) is not the next step of leg %d", index+1, entry.Kind, entry.Chain, origin.LegID.Index)
 		}
@@ -81,11 +83,15 @@ func describePayment(operation *protocol.Operation, result protocol.Result) *cai
 	return payment
 }
 
-// findNextChain returns the chain to which the money of origin's leg travels after previous.
-func findNextChain(origin, previous *protocol.PaymentEntry) (next protocol.ChainID, isInFlight bool) {
+// findNextChain returns the chain to which the money of origin's leg travels after previous. epoch has certified origin.
+func findNextChain(origin, previous *protocol.PaymentEntry, epoch *protocol.EpochRecord) (next protocol.ChainID, isInFlight bool) {
 	switch previous.Kind {
 	case protocol.EntryExecuted:
-		return origin.Leg.FirstHop(), origin.Result == protocol.ResultApplied
+		next = origin.Leg.FirstHop()
+		if epoch.HasVersion(protocol.Version4) && !v4.IsRelayed(origin.Leg, origin.Chain) {
+			next = origin.Leg.Recipient
+		}
+		return next, origin.Result == protocol.ResultApplied
 	case protocol.EntryForwarded:
 		return origin.Leg.Recipient, true
 	case protocol.EntryRefundSent:

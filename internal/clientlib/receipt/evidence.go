@@ -17,7 +17,7 @@ var ErrNoOperation = errors.New("no block contains the operation")
 // ErrNoLeg reports a leg index that the operation does not have.
 var ErrNoLeg = errors.New("there is no leg")
 
-// Hop identifies a credit or refund by its position on its channel.
+// Hop identifies a credit or refund by its position on its channel or in its stream.
 type Hop struct {
 	Sender, Recipient protocol.ChainID
 	Sequence          protocol.Sequence
@@ -33,7 +33,25 @@ type PendingHop struct {
 type consumption struct {
 	step *cairnv1.PaymentStep
 	// next is the message in which the money left the chain again, or nil.
-	next *Hop
+	next *route
+}
+
+// stage identifies one of the at most three messages of a leg: the credit to a relay, that to the recipient, and the refund.
+// A Hop cannot, because from protocol version 4 on, the proof of a block has no sequences of its outgoing messages.
+type stage struct {
+	leg               uint16
+	kind              protocol.MessageKind
+	hasFinalRecipient bool
+}
+
+// route is what Evidence keeps of an outgoing message.
+type route struct {
+	Hop
+	stage stage
+}
+
+func getStage(message *protocol.Message) stage {
+	return stage{message.Leg, message.Kind, message.HasFinalRecipient}
 }
 
 // Evidence collects the blocks that concern one operation. It checks no certificates.
@@ -48,12 +66,12 @@ type Evidence struct {
 	digest   protocol.Hash
 	// credits holds the messages that the operation itself sent, by leg.
 	credits      map[uint16]*protocol.Message
-	consumptions map[Hop]consumption
+	consumptions map[stage]consumption
 }
 
 // NewEvidence returns empty evidence for operation id of chain sender.
 func NewEvidence(sender protocol.ChainID, id protocol.OperationID) *Evidence {
-	return &Evidence{sender: sender, id: id, consumptions: map[Hop]consumption{}}
+	return &Evidence{sender: sender, id: id, consumptions: map[stage]consumption{}}
 }
 
 // LimitToLeg makes AddBlock ignore the messages of all other legs, unless index is nil. DerivePayment then needs the same index.
@@ -91,7 +109,7 @@ func (e *Evidence) AddBlock(proof *protocol.BlockProof) {
 			kind = cairnv1.EntryKind_ENTRY_KIND_REFUND_SENT
 		}
 		header := &proof.Certificate.Header
-		e.consumptions[GetHop(message)] = consumption{next: getOptionalHop(next), step: &cairnv1.PaymentStep{
+		e.consumptions[getStage(message)] = consumption{next: getOptionalRoute(next), step: &cairnv1.PaymentStep{
 			Chain: uint64(proof.Block.Chain), Kind: kind,
 			BlockHeight: uint64(proof.Block.Height), BatchHeight: uint64(header.Height), TimestampMs: int64(header.Timestamp),
 		}}
@@ -113,16 +131,16 @@ func (e *Evidence) iteratePayments(messages []protocol.Message) iter.Seq[*protoc
 	}
 }
 
-// GetHop returns the position of message on its channel.
+// GetHop returns the position of message.
 func GetHop(message *protocol.Message) Hop {
 	return Hop{message.Sender, message.Recipient, message.Sequence}
 }
 
-func getOptionalHop(message *protocol.Message) *Hop {
+func getOptionalRoute(message *protocol.Message) *route {
 	if message == nil {
 		return nil
 	}
-	return new(GetHop(message))
+	return &route{GetHop(message), getStage(message)}
 }
 
 // DerivePayment returns what the blocks prove, and the messages whose fate they do not show.
@@ -148,7 +166,7 @@ func (e *Evidence) DerivePayment(onlyLeg *uint32) (*cairnv1.Payment, []PendingHo
 	var pending []PendingHop
 	statusCounts := map[cairnv1.Status]int{}
 	for _, leg := range payment.Legs {
-		pending = append(pending, e.followLeg(leg, getOptionalHop(e.credits[uint16(leg.Index)]))...)
+		pending = append(pending, e.followLeg(leg, getOptionalRoute(e.credits[uint16(leg.Index)]))...)
 		statusCounts[leg.Status]++
 	}
 	refundCount := statusCounts[cairnv1.Status_STATUS_REFUNDED]
@@ -159,11 +177,11 @@ func (e *Evidence) DerivePayment(onlyLeg *uint32) (*cairnv1.Payment, []PendingHo
 }
 
 // followLeg adds the steps from hop onward to leg, and returns the pending hop, if any.
-func (e *Evidence) followLeg(leg *cairnv1.PaymentLeg, hop *Hop) []PendingHop {
+func (e *Evidence) followLeg(leg *cairnv1.PaymentLeg, hop *route) []PendingHop {
 	for sentAt := e.origin.Certificate.Header.Timestamp; hop != nil; {
-		consumed, ok := e.consumptions[*hop]
+		consumed, ok := e.consumptions[hop.stage]
 		if !ok || len(leg.Steps) == maxSteps {
-			return []PendingHop{{*hop, sentAt}}
+			return []PendingHop{{hop.Hop, sentAt}}
 		}
 		sentAt, hop = protocol.Timestamp(consumed.step.TimestampMs), consumed.next
 		addStep(leg, consumed.step)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/protocol/formats"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -57,7 +58,7 @@ func VerifyLeg(verifier *protocol.Verifier, receipt *cairnv1.Receipt, leg *uint3
 	}
 	evidence := NewEvidence(protocol.ChainID(receipt.Sender), id)
 	for index, encoded := range receipt.Blocks {
-		proof, err := codec.Decode[protocol.BlockProof](encoded)
+		proof, err := formats.DecodeBlockProof(encoded)
 		if err == nil {
 			err = verifier.VerifyBlockProof(proof)
 		}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/formats"
 )
 
 // cachedBatchLifetime is how long a blockCache keeps a batch that no stream reads.
@@ -33,7 +34,7 @@ type cachedBatch struct {
 	key batchKey
 	// load sets index or err.
 	load  sync.Once
-	index *protocol.BlockIndex
+	index formats.BlockIndex
 	err   error
 	// hasValidVotes reports that partition.checkCertificate has accepted the batch.
 	hasValidVotes atomic.Bool
@@ -47,7 +48,7 @@ func newBlockCache(maxBytes int64) *blockCache {
 }
 
 // loadBatch returns the batch at key. Concurrent calls share one call of read, whose error is not cached.
-func (c *blockCache) loadBatch(key batchKey, read func() (*protocol.BlockIndex, error)) (*cachedBatch, error) {
+func (c *blockCache) loadBatch(key batchKey, read func() (formats.BlockIndex, error)) (*cachedBatch, error) {
 	c.mutex.Lock()
 	element := c.elements[key]
 	if element == nil {
@@ -94,12 +95,12 @@ func (c *blockCache) removeLocked(element *list.Element) {
 }
 
 // readBlockIndex returns the index of a batch that has been applied.
-func (p *partition) readBlockIndex(height protocol.BatchHeight) (index *protocol.BlockIndex, err error) {
+func (p *partition) readBlockIndex(height protocol.BatchHeight) (index formats.BlockIndex, err error) {
 	if batch := p.findRecentBatch(height); batch != nil {
-		return protocol.NewBlockIndex(batch.Certificate, batch.Body.Encoded())
+		return formats.NewBlockIndex(p.network, batch.Certificate, batch.Body.Encoded())
 	}
 	err = p.replica.VisitBatch(height, func(certificate *protocol.Certificate, body []byte) (err error) {
-		index, err = protocol.NewBlockIndex(certificate, bytes.Clone(body))
+		index, err = formats.NewBlockIndex(p.network, certificate, bytes.Clone(body))
 		return err
 	})
 	return index, p.convertLogError(height, err)

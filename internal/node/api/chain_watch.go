@@ -12,6 +12,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/protocol/formats"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -215,7 +216,7 @@ func (w *chainWatch) loadBatch(ctx context.Context, height protocol.BatchHeight)
 	if err := renewStreamSlot(ctx); err != nil {
 		return nil, err
 	}
-	return w.cache.loadBatch(batchKey{w.partition.id, height}, func() (*protocol.BlockIndex, error) { return w.partition.readBlockIndex(height) })
+	return w.cache.loadBatch(batchKey{w.partition.id, height}, func() (formats.BlockIndex, error) { return w.partition.readBlockIndex(height) })
 }
 
 // sendBatches sends the blocks of walks in the batches of findBatches.
@@ -252,7 +253,7 @@ func (w *chainWatch) sendBlocks(ctx context.Context, batch *cachedBatch, ids []p
 	var byteCount int64
 	for _, id := range ids {
 		blocks := batch.index.ProveChainBlocks(id)
-		if len(blocks) == 0 {
+		if len(blocks) == 0 || blocks[0].Block.Height == 0 { // That is a refund from before the chain was opened.
 			continue
 		}
 		if byteCount >= maxUpdateBytes {

@@ -120,6 +120,9 @@ func (s *Server) GetChannels(ctx context.Context, request *cairnv1.GetChannelsRe
 // getChannels takes only handles from the loop. The queries read stored heads and
 // pages, and their number grows with the backlog that the loop has to drain.
 func (p *partition) getChannels(ctx context.Context, request *cairnv1.GetChannelsRequest) (*cairnv1.GetChannelsResponse, error) {
+	if p.hasStreams() {
+		return p.readMessageStates(ctx, request)
+	}
 	var ids []protocol.ChainID
 	queryIndexes := map[protocol.ChainID][]int{}
 	for index, query := range request.Queries {

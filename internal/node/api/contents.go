@@ -60,22 +60,36 @@ func (s *Server) ListOutbox(ctx context.Context, request *cairnv1.ListOutboxRequ
 }
 
 func (p *partition) listOutbox(ctx context.Context, request *cairnv1.ListOutboxRequest) (*cairnv1.ListOutboxResponse, error) {
-	current, position, err := p.readChain(ctx, request.Chain, request.Options)
+	listEntries, limit := p.listChannelOutbox, resolvePageLimit(request.Limit)
+	if p.hasStreams() {
+		listEntries = p.listStreamOutbox
+	}
+	entries, position, err := listEntries(ctx, request, limit+1)
 	if err != nil {
 		return nil, err
+	}
+	response := &cairnv1.ListOutboxResponse{Position: position, HasMore: len(entries) > limit}
+	for index := range min(len(entries), limit) {
+		response.Entries = append(response.Entries, apiconv.DescribeOutboxEntry(&entries[index]))
+	}
+	return response, nil
+}
+
+// listChannelOutbox returns up to limit entries for request from a partition without streams.
+func (p *partition) listChannelOutbox(ctx context.Context, request *cairnv1.ListOutboxRequest, limit int,
+) (entries []protocol.OutboxEntry, _ *cairnv1.Position, _ error) {
+	current, position, err := p.readChain(ctx, request.Chain, request.Options)
+	if err != nil {
+		return nil, nil, err
 	}
 	channels, err := getChannelView(current)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	response := &cairnv1.ListOutboxResponse{Position: position}
-	limit := resolvePageLimit(request.Limit)
 	recipient, sequence := protocol.ChainID(request.StartRecipient), protocol.Sequence(request.StartSequence)
 	err = channels.IterateOutbox(recipient, sequence, func(entry *protocol.OutboxEntry) bool {
-		if response.HasMore = len(response.Entries) == limit; !response.HasMore {
-			response.Entries = append(response.Entries, apiconv.DescribeOutboxEntry(entry))
-		}
-		return !response.HasMore
+		entries = append(entries, *entry)
+		return len(entries) < limit
 	})
-	return response, err
+	return entries, position, err
 }

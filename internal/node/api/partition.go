@@ -10,6 +10,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/formats"
 	"github.com/corvane-pay/cairn/internal/replica"
 	"github.com/corvane-pay/cairn/internal/storage"
 	"github.com/corvane-pay/cairn/internal/storage/history"
@@ -120,7 +121,7 @@ func (p *partition) readBatch(height protocol.BatchHeight) (*engine.Batch, error
 	return batch, p.convertLogError(height, err)
 }
 
-// readDecodedBatch is readBatch for a caller that needs the blocks of protocol versions 1 to 3.
+// readDecodedBatch is readBatch for a caller that needs the blocks.
 func (p *partition) readDecodedBatch(height protocol.BatchHeight) (*protocol.CertifiedBatch, error) {
 	batch, err := p.readBatch(height)
 	if err != nil {
@@ -142,8 +143,11 @@ func (p *partition) readChainBlocks(height protocol.BatchHeight, id protocol.Cha
 		return decoded.ProveChainBlocks(id), nil
 	}
 	var proofs []*protocol.BlockProof
-	err := p.replica.VisitBatch(height, func(certificate *protocol.Certificate, body []byte) (err error) {
-		proofs, err = protocol.ExtractChainBlocks(certificate, body, id)
+	err := p.replica.VisitBatch(height, func(certificate *protocol.Certificate, body []byte) error {
+		index, err := formats.NewBlockIndex(p.network, certificate, body)
+		if err == nil {
+			proofs = index.ProveChainBlocks(id)
+		}
 		return err
 	})
 	return proofs, p.convertLogError(height, err)

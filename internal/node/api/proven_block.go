@@ -11,6 +11,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/protocol/formats"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -67,6 +68,9 @@ func (s *proofSearch) findBlock(ctx context.Context, source *nodepool.Endpoint, 
 		found.proof, err = s.verifyBlockProof(ctx, source, found.encoded, func(proof *protocol.BlockProof) bool {
 			return matchesSearch(proof.Block, request)
 		})
+		if err == nil {
+			err = s.provePaymentSequences(ctx, source, found.proof)
+		}
 	}
 	return found, err
 }
@@ -84,7 +88,7 @@ func (s *proofSearch) verifyExpiry(ctx context.Context, archive *nodepool.Endpoi
 // verifyBlockProof decodes encoded, which source has sent, and verifies that it is certified and that isMatch accepts it.
 func (s *proofSearch) verifyBlockProof(ctx context.Context, source *nodepool.Endpoint, encoded []byte, isMatch func(*protocol.BlockProof) bool,
 ) (*protocol.BlockProof, error) {
-	proof, err := codec.Decode[protocol.BlockProof](encoded)
+	proof, err := formats.DecodeBlockProof(encoded)
 	if err != nil {
 		return nil, err
 	}

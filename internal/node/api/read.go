@@ -17,6 +17,9 @@ import (
 // errBelowMinimum makes readState try again after the next batch.
 var errBelowMinimum = errors.New("below the requested minimum height")
 
+// errVersionChanged reports that the partition has started or changed its protocol version during a read.
+var errVersionChanged = fmt.Errorf("%w: the protocol version has changed during the read", replica.ErrNotReady)
+
 // findReadMinimum returns the least batch height at which a read with options may be answered.
 func (p *partition) findReadMinimum(options *cairnv1.ReadOptions) (protocol.BatchHeight, error) {
 	if err := p.checkFreshness(options); err != nil {
@@ -142,11 +145,11 @@ func loadChainOrPlaceholder(handles engine.ChainHandles, index int) (engine.Chai
 	return view.Chain, err
 }
 
-// getChannelView refuses a request for the channels or the outbox of a chain whose protocol version has none.
+// getChannelView is for a caller that has found that the partition has no streams.
 func getChannelView(current engine.Chain) (engine.ChannelView, error) {
 	channels, hasChannels := current.(engine.ChannelView)
 	if !hasChannels {
-		return nil, newRequestError("chain %d has no channels: only protocol versions 1 to %d have them", current.ID(), protocol.Version3)
+		return nil, errVersionChanged
 	}
 	return channels, nil
 }

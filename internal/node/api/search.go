@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"iter"
 	"math"
 	"slices"
 
@@ -11,7 +10,6 @@ import (
 	"github.com/corvane-pay/cairn/internal/clientlib/receipt"
 	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/replica"
 	"github.com/corvane-pay/cairn/internal/storage/history"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
@@ -40,7 +38,7 @@ func (s *Server) routeBlockSearch(ctx context.Context, to destination, request *
 	return routeProvableCall(ctx, s, to, request, (*partition).findBlock, cairnv1.CairnServiceClient.FindBlock,
 		func(ctx context.Context, search *proofSearch, source *nodepool.Endpoint) (*cairnv1.FindBlockResponse, error) {
 			found, err := search.findBlock(ctx, source, request)
-			return &cairnv1.FindBlockResponse{Proof: found.encoded}, err
+			return &cairnv1.FindBlockResponse{Proof: found.encoded, PaymentSequences: listPaymentSequences(found.proof)}, err
 		})
 }
 
@@ -55,6 +53,7 @@ func (p *partition) findBlock(ctx context.Context, request *cairnv1.FindBlockReq
 		if err = reserveResponseBytes(ctx, estimateBlockBytes(proof.Block)); err == nil {
 			response.Proof, err = p.encodeBlockProof(proof)
 		}
+		response.PaymentSequences = listPaymentSequences(proof)
 	}
 	return response, err
 }
@@ -85,7 +84,7 @@ func (s *Server) fetchChargedBlock(ctx context.Context, request *cairnv1.FindBlo
 			return runChargedForwarding(ctx, charge, true, func(ctx context.Context) error {
 				response, err := forwardCall(ctx, s, hosts, request, cairnv1.CairnServiceClient.FindBlock)
 				if found.encoded = response.GetProof(); err == nil && len(found.encoded) > 0 {
-					found.proof, err = codec.Decode[protocol.BlockProof](found.encoded)
+					found.proof, err = decodeFoundBlock(response)
 				}
 				return err
 			})
@@ -134,7 +133,7 @@ func (p *partition) searchBlockAtHeight(ctx context.Context, request *cairnv1.Fi
 			SentAt: protocol.Timestamp(request.SentMs),
 		}
 		search.reader.ReadBatch = p.readSearchedBatch
-		err = search.findMessage(hop, p.consumed.iterateCandidates(hop, search.reader.LastHeight))
+		err = search.findMessage(hop, &p.consumed)
 		if err == nil && search.found != nil && hasPayrollLeg(search.found.Block) {
 			p.provers.offerBatch(search.found.Certificate.Header.Height, p.readBatch)
 		}
@@ -211,18 +210,32 @@ func newExpiryError(network *protocol.Network, sender protocol.ChainID, id proto
 		"chain %d did not execute operation %v, which expired at %v", sender, id, id.Timestamp().Add(network.OperationTTL).Time())
 }
 
-// findMessage tries the batches in candidates before it scans the history.
-func (b *blockSearch) findMessage(hop receipt.PendingHop, candidates iter.Seq[protocol.BatchHeight]) error {
-	channels, err := getChannelView(b.current)
-	if err != nil {
-		return err
+// readReceived returns the sequence up to which the chain has consumed the messages of sender, by b.reader.LastHeight.
+func (b *blockSearch) readReceived(sender protocol.ChainID) (protocol.Sequence, error) {
+	if channels, hasChannels := b.current.(engine.ChannelView); hasChannels {
+		channel, err := channels.ReadChannel(sender)
+		return channel.Received, err
 	}
-	channel, err := channels.ReadChannel(hop.Sender)
-	if err != nil || channel.Received < hop.Sequence {
+	load, position, err := readStreams(b.reader.Context, b.partition, newHistoryOptions(uint64(b.reader.LastHeight)),
+		func(streams engine.StreamReader) (func() (engine.MessageState, error), error) {
+			return streams.ReadMessageState(engine.MessageQuery{Chain: b.current.ID(), Sender: &sender})
+		})
+	if err != nil {
+		return 0, err
+	}
+	b.reader.LastHeight, b.reader.Readable = protocol.BatchHeight(position.BatchHeight), b.partition.replica.ListReadableRanges()
+	state, err := load()
+	return state.Received, err
+}
+
+// findMessage tries the candidates of recent before it scans the history.
+func (b *blockSearch) findMessage(hop receipt.PendingHop, recent *fingerprintRing) error {
+	received, err := b.readReceived(hop.Sender)
+	if err != nil || received < hop.Sequence {
 		return err
 	}
 	matches := func(message protocol.Message) bool { return message.IsPayment() && receipt.GetHop(&message) == hop.Hop }
-	for height := range candidates {
+	for height := range recent.iterateCandidates(hop, b.reader.LastHeight) {
 		if err := b.prepareRead(height); err != nil {
 			return err
 		}

@@ -22,6 +22,8 @@ type traceProgress struct {
 	hop traceHop
 	// sequence is an upper bound on the credit's number on the channel into hop.
 	sequence uint64
+	// sendTime is that of the latest batch that is known to have sent the credit on its route, or 0.
+	sendTime protocol.Timestamp
 	// isIndirect reports that one of the lookups so far was. The result is then only a hint.
 	isIndirect bool
 }
@@ -29,7 +31,8 @@ type traceProgress struct {
 // creditTracer finds the fate of credits from current state alone. A chain that
 // has sent a credit gives an upper bound on its sequence number. Channels are
 // ordered, so once the next chain has consumed that number it has consumed the
-// credit, and a relay has then forwarded it in the same block.
+// credit, and a relay has then forwarded it in the same block. The same holds
+// for the positions in a stream, among the messages of one sender.
 type creditTracer struct {
 	operationTTL   time.Duration
 	lookUpChannels func([]*channelLookup)
@@ -51,7 +54,7 @@ func (t creditTracer) traceCredits(waiters []*creditWaiter, resolve func(*credit
 				continue
 			}
 			progress.isIndirect = progress.isIndirect || lookup.isIndirect
-			if result := t.findResult(waiter.query, progress.hop, lookup); result != nil {
+			if result := t.findResult(waiter.query, progress, lookup); result != nil {
 				resolve(waiter, result)
 				continue
 			}
@@ -60,6 +63,7 @@ func (t creditTracer) traceCredits(waiters []*creditWaiter, resolve func(*credit
 				progress.hop = hopRecipient
 			}
 			progress.sequence = lookup.state.CreditSequence
+			progress.sendTime = max(progress.sendTime, protocol.Timestamp(lookup.state.CreditSentMs))
 			advanced = append(advanced, waiter)
 		}
 		waiters = advanced
@@ -86,21 +90,23 @@ func buildHopQuery(credit *cairnv1.CreditQuery, hop traceHop) *cairnv1.ChannelQu
 	return query
 }
 
-// findResult returns the result of a credit that has reached hop, or nil if it went on from there.
-func (t creditTracer) findResult(query *cairnv1.CreditQuery, hop traceHop, lookup *channelLookup) *cairnv1.CreditResult {
+// findResult returns the result of a credit that has reached the hop of progress, or nil if it went on from there.
+func (t creditTracer) findResult(query *cairnv1.CreditQuery, progress *traceProgress, lookup *channelLookup) *cairnv1.CreditResult {
 	id, state := protocol.OperationID(query.OperationId), lookup.state
-	earliestExecution := id.Timestamp().Add(-t.operationTTL)
+	hop := progress.hop
+	earliestArrival := max(id.Timestamp().Add(-t.operationTTL), progress.sendTime)
 	switch {
 	case hop == hopPayer && state.CreditSequence == 0:
 		return &cairnv1.CreditResult{Error: cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_FOUND,
 			"chain %d has not sent leg %d of operation %v", query.Payer, query.Leg, id)}
 	case hop == hopPayer:
 		return nil
-	case state.Kind == cairnv1.ChainKind_CHAIN_KIND_PLACEHOLDER, hop == hopRelay && state.Kind != cairnv1.ChainKind_CHAIN_KIND_RELAY:
+	case state.CreditRefunded, state.Kind == cairnv1.ChainKind_CHAIN_KIND_PLACEHOLDER,
+		hop == hopRelay && state.Kind != cairnv1.ChainKind_CHAIN_KIND_RELAY:
 		return &cairnv1.CreditResult{Status: cairnv1.Status_STATUS_REFUNDED}
-	case state.LastRefundMs >= int64(earliestExecution):
+	case state.LastRefundMs >= int64(earliestArrival):
 		return &cairnv1.CreditResult{Error: cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_OUTCOME_UNKNOWN,
-			"chain %d consumed leg %d of operation %v around the time of a refund: only its blocks show which credit that was",
+			"chain %d has consumed leg %d of operation %v: only its blocks show whether it has refunded it",
 			lookup.query.Chain, query.Leg, id)}
 	case hop == hopRelay:
 		return nil

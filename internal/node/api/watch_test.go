@@ -18,6 +18,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/engine"
 	v3 "github.com/corvane-pay/cairn/internal/engine/v3"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/formats"
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
@@ -59,7 +60,7 @@ func TestStreamsShareOneReadOfABatch(t *testing.T) {
 	cache := newBlockCache(2 * index.EstimateBytes())
 	var readCount atomic.Int64
 	loadBatch := func(height protocol.BatchHeight, failure error) error {
-		_, err := cache.loadBatch(batchKey{height: height}, func() (*protocol.BlockIndex, error) {
+		_, err := cache.loadBatch(batchKey{height: height}, func() (formats.BlockIndex, error) {
 			readCount.Add(1)
 			return index, failure
 		})

@@ -3,6 +3,7 @@ package v4
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/corvane-pay/cairn/internal/multihash"
@@ -36,20 +37,46 @@ func (b *Body) FindBlock(chain protocol.ChainID) (index int, found bool) {
 
 // AppendOutgoing appends the messages that the blocks of b send, with their sequences. b must be certified or executed.
 func (b *Body) AppendOutgoing(messages []Message, parameters *protocol.Parameters) []Message {
-	var lengths [protocol.MaxPartitions]uint64
-	for _, outgoing := range b.Outgoing {
-		lengths[outgoing.Partition] = outgoing.Start
-	}
 	start := len(messages)
 	for index := range b.Blocks {
 		messages = b.Blocks[index].AppendOutgoing(messages)
 	}
-	for index := start; index < len(messages); index++ {
-		length := &lengths[parameters.PartitionOf(messages[index].Recipient)]
+	lengths := b.listStartLengths()
+	lengths.assignSequences(messages[start:], parameters)
+	return messages
+}
+
+// IterateOutgoing yields each block with its part of AppendOutgoing, which is valid until the next block.
+func (b *Body) IterateOutgoing(parameters *protocol.Parameters) iter.Seq2[*Block, []Message] {
+	return func(yield func(*Block, []Message) bool) {
+		var messages []Message
+		lengths := b.listStartLengths()
+		for index := range b.Blocks {
+			messages = b.Blocks[index].AppendOutgoing(messages[:0])
+			lengths.assignSequences(messages, parameters)
+			if !yield(&b.Blocks[index], messages) {
+				return
+			}
+		}
+	}
+}
+
+// streamLengths holds the length of the stream to each partition.
+type streamLengths [protocol.MaxPartitions]uint64
+
+func (b *Body) listStartLengths() (lengths streamLengths) {
+	for _, outgoing := range b.Outgoing {
+		lengths[outgoing.Partition] = outgoing.Start
+	}
+	return lengths
+}
+
+func (l *streamLengths) assignSequences(messages []Message, parameters *protocol.Parameters) {
+	for index := range messages {
+		length := &l[parameters.PartitionOf(messages[index].Recipient)]
 		*length++
 		messages[index].Sequence = protocol.Sequence(*length)
 	}
-	return messages
 }
 
 // ListPayments resets list to the leaves of Header.PaymentsRoot for a header with the given Nonce.

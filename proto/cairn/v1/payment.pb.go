@@ -794,9 +794,12 @@ func (x *LegSelector) GetIndex() uint32 {
 type FindBlockResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The block proof, or the entry proof, in canonical encoding. It is empty if there is no such block yet.
-	Proof         []byte `protobuf:"bytes,1,opt,name=proof,proto3" json:"proof,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Proof []byte `protobuf:"bytes,1,opt,name=proof,proto3" json:"proof,omitempty"`
+	// From protocol version 4 on, with a block proof: the sequence number of each credit
+	// and refund that the block sends, in order. The proof does not cover them.
+	PaymentSequences []uint64 `protobuf:"varint,2,rep,packed,name=payment_sequences,json=paymentSequences,proto3" json:"payment_sequences,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *FindBlockResponse) Reset() {
@@ -832,6 +835,13 @@ func (*FindBlockResponse) Descriptor() ([]byte, []int) {
 func (x *FindBlockResponse) GetProof() []byte {
 	if x != nil {
 		return x.Proof
+	}
+	return nil
+}
+
+func (x *FindBlockResponse) GetPaymentSequences() []uint64 {
+	if x != nil {
+		return x.PaymentSequences
 	}
 	return nil
 }
@@ -1210,9 +1220,10 @@ const file_cairn_v1_payment_proto_rawDesc = "" +
 	"\vLegSelector\x12\x14\n" +
 	"\x05payer\x18\x01 \x01(\x04R\x05payer\x12!\n" +
 	"\foperation_id\x18\x02 \x01(\fR\voperationId\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\rR\x05index\")\n" +
+	"\x05index\x18\x03 \x01(\rR\x05index\"V\n" +
 	"\x11FindBlockResponse\x12\x14\n" +
-	"\x05proof\x18\x01 \x01(\fR\x05proof\"\xa6\x01\n" +
+	"\x05proof\x18\x01 \x01(\fR\x05proof\x12+\n" +
+	"\x11payment_sequences\x18\x02 \x03(\x04R\x10paymentSequences\"\xa6\x01\n" +
 	"\x16StreamStatementRequest\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12\x17\n" +
 	"\afrom_ms\x18\x02 \x01(\x03R\x06fromMs\x12\x13\n" +

@@ -953,7 +953,8 @@ func (x *ListOutboxResponse) GetHasMore() bool {
 }
 
 // ChannelQuery asks about the channels from sender to chain and from chain to
-// recipient.
+// recipient. From protocol version 4 on, a sequence number is a position in the
+// stream between the chains' partitions, which other chains share.
 type ChannelQuery struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Chain     uint64                 `protobuf:"varint,1,opt,name=chain,proto3" json:"chain,omitempty"`
@@ -1046,12 +1047,15 @@ type ChannelState struct {
 	Error *Error    `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
 	Kind  ChainKind `protobuf:"varint,2,opt,name=kind,proto3,enum=cairn.v1.ChainKind" json:"kind,omitempty"`
 	// When the chain, as a placeholder, last refunded sender; 0 if it never did.
+	// From version 4 on, with sender and operation_id: the latest time at which it
+	// may have refunded the credit without credit_refunded being set.
 	LastRefundMs int64 `protobuf:"varint,3,opt,name=last_refund_ms,json=lastRefundMs,proto3" json:"last_refund_ms,omitempty"`
-	// The size of the chain's whole outbox.
+	// The size of the chain's whole outbox. From version 4 on, it is 0, as are the
+	// backlogs and the counts of events: see GetChain and ListOutbox.
 	OutboxMessages uint64 `protobuf:"varint,4,opt,name=outbox_messages,json=outboxMessages,proto3" json:"outbox_messages,omitempty"`
-	// The last sequence number consumed from sender.
+	// The chain has consumed every message of sender up to this sequence number.
 	Received uint64 `protobuf:"varint,5,opt,name=received,proto3" json:"received,omitempty"`
-	// The last sequence number sent to recipient.
+	// The last sequence number sent to recipient or, from version 4 on, to its partition.
 	Sent uint64 `protobuf:"varint,6,opt,name=sent,proto3" json:"sent,omitempty"`
 	// The number of unacknowledged messages to recipient.
 	Backlog uint64 `protobuf:"varint,7,opt,name=backlog,proto3" json:"backlog,omitempty"`
@@ -1066,8 +1070,16 @@ type ChannelState struct {
 	// With subscriber_backlog: how many of outbox_messages wait for subscribers that have
 	// acknowledged nothing for 4 s, and fit the node's memory for them. It is 0 until the relay is congested.
 	StalledSubscriberEvents uint64 `protobuf:"varint,11,opt,name=stalled_subscriber_events,json=stalledSubscriberEvents,proto3" json:"stalled_subscriber_events,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The remaining fields exist from protocol version 4 on.
+	// The number of messages in the chain's inbox. From 10,000, the chain is congested.
+	ParkedMessages uint64 `protobuf:"varint,12,opt,name=parked_messages,json=parkedMessages,proto3" json:"parked_messages,omitempty"`
+	// With credit_sequence: the timestamp of the batch that sent the credit, or 0 if
+	// the outcome log no longer has it.
+	CreditSentMs int64 `protobuf:"varint,13,opt,name=credit_sent_ms,json=creditSentMs,proto3" json:"credit_sent_ms,omitempty"`
+	// With sender and operation_id: the chain has refunded the credit.
+	CreditRefunded bool `protobuf:"varint,14,opt,name=credit_refunded,json=creditRefunded,proto3" json:"credit_refunded,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ChannelState) Reset() {
@@ -1175,6 +1187,27 @@ func (x *ChannelState) GetStalledSubscriberEvents() uint64 {
 		return x.StalledSubscriberEvents
 	}
 	return 0
+}
+
+func (x *ChannelState) GetParkedMessages() uint64 {
+	if x != nil {
+		return x.ParkedMessages
+	}
+	return 0
+}
+
+func (x *ChannelState) GetCreditSentMs() int64 {
+	if x != nil {
+		return x.CreditSentMs
+	}
+	return 0
+}
+
+func (x *ChannelState) GetCreditRefunded() bool {
+	if x != nil {
+		return x.CreditRefunded
+	}
+	return false
 }
 
 type GetPositionRequest struct {
@@ -1720,7 +1753,7 @@ const file_cairn_v1_read_proto_rawDesc = "" +
 	"\x03leg\x18\x06 \x01(\rR\x03legB\t\n" +
 	"\a_senderB\f\n" +
 	"\n" +
-	"_recipient\"\xc7\x03\n" +
+	"_recipient\"\xbf\x04\n" +
 	"\fChannelState\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.cairn.v1.ErrorR\x05error\x12'\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x13.cairn.v1.ChainKindR\x04kind\x12$\n" +
@@ -1733,7 +1766,10 @@ const file_cairn_v1_read_proto_rawDesc = "" +
 	"\x12subscriber_backlog\x18\t \x01(\x04R\x11subscriberBacklog\x12:\n" +
 	"\x19removed_subscriber_events\x18\n" +
 	" \x01(\x04R\x17removedSubscriberEvents\x12:\n" +
-	"\x19stalled_subscriber_events\x18\v \x01(\x04R\x17stalledSubscriberEvents\"c\n" +
+	"\x19stalled_subscriber_events\x18\v \x01(\x04R\x17stalledSubscriberEvents\x12'\n" +
+	"\x0fparked_messages\x18\f \x01(\x04R\x0eparkedMessages\x12$\n" +
+	"\x0ecredit_sent_ms\x18\r \x01(\x03R\fcreditSentMs\x12'\n" +
+	"\x0fcredit_refunded\x18\x0e \x01(\bR\x0ecreditRefunded\"c\n" +
 	"\x12GetPositionRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12/\n" +
 	"\aoptions\x18\x02 \x01(\v2\x15.cairn.v1.ReadOptionsR\aoptions\"}\n" +

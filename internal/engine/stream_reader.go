@@ -1,0 +1,39 @@
+package engine
+
+import "github.com/corvane-pay/cairn/internal/protocol"
+
+// StreamReader is a ChainReader from protocol version 4 on, whose messages are in the streams and the inbox of the
+// partition. It replaces ChannelView. Its methods fail like ReadChain, except that an unknown chain is one that is not open.
+type StreamReader interface {
+	// ReadMessageState takes constant time. Any goroutine may call the result, which may read the store.
+	ReadMessageState(query MessageQuery) (load func() (MessageState, error), err error)
+	// ListOutbox returns at most limit unacknowledged messages of chain, in order of recipient and sequence from the
+	// given ones. An entry has no BlockHash, and has BatchHeight and Timestamp only while the outcome log covers its batch.
+	ListOutbox(chain, recipient protocol.ChainID, sequence protocol.Sequence, limit int) ([]protocol.OutboxEntry, error)
+}
+
+// MessageQuery asks about the messages from Sender to Chain, and from Chain to Recipient. Each pointer may be nil.
+type MessageQuery struct {
+	Chain             protocol.ChainID
+	Sender, Recipient *protocol.ChainID
+	// Leg selects a credit on those routes.
+	Leg *protocol.LegID
+}
+
+// MessageState answers a MessageQuery from one batch. Each sequence is a position in the stream between two partitions.
+type MessageState struct {
+	// Kind is protocol.ChainPlaceholder for a chain that is not open.
+	Kind protocol.ChainKind
+	// ParkedCount is the number of messages in the inbox for Chain, from all senders.
+	ParkedCount uint64
+	// Chain has consumed every message of Sender up to Received, and has sent none to Recipient after Sent.
+	Received, Sent protocol.Sequence
+
+	// CreditSequence is an upper bound on the sequence with which Chain has sent Leg to Recipient. It may be 0 if it has not.
+	CreditSequence protocol.Sequence
+	// SendTime is the timestamp of the batch that has sent it, or 0 if that is unknown.
+	SendTime protocol.Timestamp
+	// IsRefunded reports that Chain has refunded Leg. Otherwise, it has not done so after UnknownUntil.
+	IsRefunded   bool
+	UnknownUntil protocol.Timestamp
+}
