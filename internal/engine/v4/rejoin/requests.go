@@ -66,9 +66,9 @@ func (d *download) requestUnits() {
 func (d *download) sendRequest() bool {
 	config, now := &d.service.config, d.readClock()
 	d.sources.rankSources(now)
-	requested, chosen := d.takeUnit(&d.urgent)
+	requested, chosen := d.takeUnit(&d.urgent, now)
 	if requested == nil {
-		requested, chosen = d.takeUnit(&d.bulk)
+		requested, chosen = d.takeUnit(&d.bulk, now)
 	}
 	if requested == nil {
 		return false
@@ -86,13 +86,14 @@ func (d *download) sendRequest() bool {
 
 // takeUnit removes from queue the unit of the highest priority that has a free source. Among other joiners,
 // it searches from a random index, so that they fetch different units.
-func (d *download) takeUnit(queue *[]*unit) (taken *unit, chosen *source) {
+func (d *download) takeUnit(queue *[]*unit, now time.Time) (taken *unit, chosen *source) {
 	*queue = slices.DeleteFunc(*queue, func(queued *unit) bool { return queued.isAnswered })
 	holders, offset, start := d.sources.listHolders(), d.service.config.Rand.IntN(1<<20), 0
 	if d.swarm != nil && len(d.swarm.joiners) > 0 {
 		start = offset
 	}
 	usualHolder := chooseSource(holders, new(unit), offset, true)
+	mayExceedShare := d.swarm.mayExceedShare(now)
 	bestIndex, bestPriority := 0, priorityOtherShare+1
 	for step := 0; step < len(*queue) && bestPriority > priorityOwnShare; step++ {
 		index := (start + step) % len(*queue)
@@ -100,7 +101,7 @@ func (d *download) takeUnit(queue *[]*unit) (taken *unit, chosen *source) {
 		if len(queued.failedSources)+len(queued.awaitedSources) > 0 {
 			holder = chooseSource(holders, queued, offset, len(queued.awaitedSources) == 0)
 		}
-		if candidate, priority := d.swarm.chooseSource(queued, holder, offset); candidate != nil && priority < bestPriority {
+		if candidate, priority := d.swarm.chooseSource(queued, holder, offset, mayExceedShare); candidate != nil && priority < bestPriority {
 			bestIndex, bestPriority, chosen = index, priority, candidate
 		}
 	}

@@ -80,6 +80,9 @@ func (d *download) finishResponse(pending *pendingRequest, answers [][]byte, res
 	d.recordProgress(result)
 	if verifiedBytes > 0 {
 		d.answerTime = d.readClock()
+		if pending.source.isJoiner {
+			d.swarm.activeTime = d.answerTime
+		}
 		pending.source.invalidCount = 0
 	}
 	d.assessSource(pending, result.failures)

@@ -13,10 +13,13 @@ const (
 	greetingInterval = time.Second
 	// survivorDelayFactor is how much later a joiner may be expected to answer than a node that votes, and still be preferred.
 	survivorDelayFactor = 4
+	// quietTimeout is the time without an answer from a joiner after which their shares no longer limit requests.
+	quietTimeout = 500 * time.Millisecond
 )
 
 // swarm is the joiners that restore one pivot. Each unit belongs to the share of one of them, which fetches
-// it first, and the others take it from there. A share is only a priority, so no joiner ever waits for another.
+// it first, and the others take it from there. A joiner always keeps one request at the other nodes, also beyond
+// its share, so it never only waits for a faulty joiner.
 type swarm struct {
 	download *download
 	pivot    protocol.Hash
@@ -29,6 +32,8 @@ type swarm struct {
 	served         []unitID
 	announcedCount int
 	greetingTime   time.Time
+	// activeTime is when a joiner last appeared, or served a valid answer.
+	activeTime time.Time
 }
 
 func (s *swarm) sendAnnouncement(to protocol.PublicKey, units []unitID) {
@@ -63,6 +68,7 @@ func (s *swarm) handleAnnouncement(from protocol.PublicKey, message *announcemen
 	sender := s.download.sources.addSource(from)
 	if !sender.isJoiner {
 		sender.isJoiner = true
+		s.activeTime = s.download.readClock()
 		s.joiners = append(s.joiners, sender)
 		if bytes.Compare(from[:], s.download.service.config.Self[:]) < 0 {
 			s.rank++
@@ -85,9 +91,15 @@ const (
 	priorityOtherShare
 )
 
+// mayExceedShare reports whether to ask a node that is no joiner for a unit of another's share. s may be nil.
+func (s *swarm) mayExceedShare(now time.Time) bool {
+	return s == nil || now.Sub(s.activeTime).Abs() > quietTimeout ||
+		!slices.ContainsFunc(s.download.requests, func(pending *pendingRequest) bool { return !pending.isExpired && !pending.source.isJoiner })
+}
+
 // chooseSource returns the source for requested, or nil, and the priority of that request. holder is the result of the
 // function of that name for the sources that have the pivot. s may be nil.
-func (s *swarm) chooseSource(requested *unit, holder *source, offset int) (chosen *source, priority int) {
+func (s *swarm) chooseSource(requested *unit, holder *source, offset int, mayExceedShare bool) (chosen *source, priority int) {
 	if s == nil || len(s.joiners) == 0 {
 		return holder, priorityOwnShare
 	}
@@ -96,8 +108,10 @@ func (s *swarm) chooseSource(requested *unit, holder *source, offset int) (chose
 	switch {
 	case joiner != nil && (holder == nil || joiner.delay <= survivorDelayFactor*holder.delay):
 		return joiner, priorityFromJoiner
-	case len(servers) == 0 && int(requested.id%unitID(len(s.joiners)+1)) == s.rank:
+	case len(requested.failedSources) > 0 || len(servers) == 0 && int(requested.id%unitID(len(s.joiners)+1)) == s.rank:
 		return holder, priorityOwnShare
+	case holder != nil && (holder.isJoiner || mayExceedShare):
+		return holder, priorityOtherShare
 	}
-	return holder, priorityOtherShare
+	return nil, priorityOtherShare
 }
