@@ -1,0 +1,45 @@
+# An independent review of version 4's libraries
+
+The formats, the executor, the streams, the inbox and the delivery service were each tested by their authors against a model.
+This review read them as a Byzantine leader or provider would, before any node ran them. Each defect has a test that failed first.
+
+## Defects
+
+| Defect | How it showed (measured in the test) | Rule now |
+|---|---|---|
+| Nodes with the same gap could certify an incomplete unfinished record. | A joiner that had dropped 1 of 4,000 messages proposed a checkpoint with 3,999. A complete node rejected it, and another such joiner would have signed it. After a mass wipe the joiners are a quorum and share every bug, so the last copy of the message would go, and the survivors would halt on a certified batch. | While no refused chain accounts for a gap, a node proposes no checkpoint and excludes each checkpointed chain from its votes. |
+| A full stream had no bound. | Forwards and refunds were exempt from the limit, and the payer's partition checked only the stream to the relay. So payments through a relay to a halted partition grew the relay's stream for ever: about 65 GB a day at 5,000 a second (estimated from 150 bytes each). | A leader parks any message whose output would enter a full stream. An operation is also invalid if the stream to its final recipient's partition is full. |
+| One waiting message blocked every sender of its chain. | The builder stopped at the first message without room, and the rotation advances only on a take. A relay accepted no plain credit while one forward waited. | A waiting message holds back only its own sender. |
+| Payrolls that waited for room displaced other operations. | They took the byte budget before the room was checked, so a single payment behind one stayed pending. | The room is checked first. |
+| A source could starve its destination with late timestamps. | Each delivery replaced the previous header. If headers arrived ahead of what the leader may propose, none ever became usable, and the voters would blame that leader. | A header from the future does not replace one that still has an input. |
+| Parking excused the leader. | The watch took a batch with many messages as full, also if it parked all of them. | Only consumed messages count. |
+
+### Options for the incomplete record
+
+| Option | Verdict |
+|---|---|
+| No checkpoint while any gap exists | A chain that is corrupt at every source leaves a gap on every joiner. All other chains would then get no checkpoint until the destination returned, against P4. |
+| Reject the proposal | The voter may be the one that is wrong, and a rejection stops all chains. |
+| Only while no refused chain accounts for the gap | Chosen. The other records were verified against the manifest, so only a bug can spoil them. A bug and a refused chain at once are still not covered. |
+
+### Options for the room of a stalled stream
+
+An input with several messages waits while a stream has two batches of backlog, so one subscriber in a halted partition would stop its relay.
+Unlimited room after 0.5 s without an ack was the first idea. But a change of the destination's leader takes as long, and would release a
+payroll through a relay with 64 subscribers at 133,000 messages per batch (estimated). A stalled stream therefore gets the room of one batch in every batch.
+
+## Suspected, and sound
+
+- **The timestamp rule for mismatches.** A consumed prefix comes from a header that is no later than the consuming one, and timestamps never fall within a partition.
+  Across a recovery, a header of another generation or a discarded one has no authority. A node that has not heard of the recovery suspends, which is right.
+- **`shortenGap` with a forked frontier.** It succeeds only if the result is the certified accumulator. Otherwise it marks good messages as wrong, and they are fetched again.
+- **Reordered and retired deliveries.** An older header can replace a later one, which costs one more request. A retired one empties the buffer at the next poll.
+- **Restored and replaying nodes.** `replay_from`, the congested chains and the search for repeated IDs depend only on certified data. The checkpoint schedule differs, but is no rule.
+- **Decoded input.** Every message that a trusted block can derive is within the limits of the message decoder, and no valid operation sends to the admin chain.
+- **Versions 1 to 3.** Their decoders now accept version 4's operation kinds, results and epoch extension, and validation rejects each of those. The golden digests are unchanged.
+
+## Limits that remain
+
+- A leader that stays inside the watch's excuses slows delivery until its term ends. So does one that starves a relay with subscribers while any stream has a backlog.
+- After a long outage the backlog leaves no room until it has drained, and a relay with a subscriber in that partition waits for as long.
+- Once a stream is full, payers in other partitions can still fill a relay's inbox with payments for it. At 10,000 the relay is congested for everybody.
