@@ -55,6 +55,8 @@ type adversary struct {
 	// claimsPruned shows one member only the certificates of its batches, and the others only the proposals.
 	// It answers that it has pruned every batch, and offers its latest certificate as a pivot, which it never serves.
 	claimsPruned bool
+	// parksMessages proposes valid batches of protocol version 4 in which some chains consume nothing.
+	parksMessages bool
 
 	// misroutedCount is the number of the simulation's operations that misroutesOperations has handled.
 	misroutedCount int
@@ -91,6 +93,7 @@ func (s *simulation) makeByzantine(n *node) {
 	if s.scenario.misleadsPeers {
 		a.misroutesOperations, a.claimsPruned = true, s.drawBool(0.7)
 	}
+	a.parksMessages = s.usesStreams() && isEnabled("parking")
 	n.adversary = a
 	if isEnabled("snapshots") {
 		n.faults.Set(fault.Settings{CorruptSnapshots: fault.Rule{Probability: drawElement(s.random, 0.3, 1)}})
@@ -129,6 +132,8 @@ func (a *adversary) interceptOutgoing(sender *process, message envelope) {
 		s.counters[eventMessageWithheld]++
 		s.checker.observeMessage(message)
 		return
+	case kind == wireProposal && s.usesStreams() && a.chooseStreamRewrite(isSecondSide) != nil:
+		message.payload = a.rewriteStreamProposal(message, a.chooseStreamRewrite(isSecondSide))
 	case kind == wireProposal && a.equivocates && isSecondSide:
 		message.payload = a.rewriteProposal(message, func(p *proposal, _ *protocol.Body) { p.header.Timestamp++ })
 	case kind == wireProposal && a.forgesBatches && a.sides>>62 != 0:
@@ -173,7 +178,7 @@ func (a *adversary) interceptIncoming(message envelope) bool {
 				a.sendMessage(message.from, message.partition, encodeConsensusMessage(wireVote, a.signVote(&p.header, p.round, phase)))
 			}
 		}
-	case (a.equivocates || a.forgesBatches || a.forgesSignatures || a.colludes) && kind == wireVote:
+	case (a.equivocates || a.forgesBatches || a.forgesSignatures || a.colludes || a.parksMessages) && kind == wireVote:
 		if received, err := codec.Decode[vote](message.payload[wireHeaderBytes:]); err == nil {
 			a.certifyIfPossible(received)
 		}
@@ -225,10 +230,12 @@ func (a *adversary) certifyIfPossible(received *vote) {
 	if received.phase == protocol.PhasePrepare {
 		payload = encodeConsensusMessage(wireLock, certificate)
 	}
-	for _, n := range s.listNodes(func(n *node) bool { return n != a.node && (a.forgesSignatures || a.colludes || s.drawBool(0.5)) }) {
+	for _, n := range s.listNodes(func(n *node) bool {
+		return n != a.node && (a.forgesSignatures || a.colludes || a.parksMessages || s.drawBool(0.5))
+	}) {
 		a.sendMessage(n, batch.header.Partition, payload)
 	}
-	if a.colludes { // Its own process has voted for the header that it built, and must follow this one.
+	if a.colludes || a.parksMessages { // Its own process has voted for the header that it built, and must follow this one.
 		a.sendMessage(a.node, batch.header.Partition, payload)
 	}
 }

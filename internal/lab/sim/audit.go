@@ -12,13 +12,24 @@ import (
 type history struct {
 	blocks map[protocol.ChainID][]*protocol.Block
 	acks   []protocol.Ack
+	// unopened holds the blocks of height 0, which precede those of their chains. streams is nil before protocol version 4.
+	unopened []*protocol.Block
+	streams  *streamAudit
+}
+
+func (c *checker) newHistory() *history {
+	h := &history{blocks: map[protocol.ChainID][]*protocol.Block{}}
+	if c.simulation.usesStreams() {
+		h.streams = newStreamAudit(c.simulation.network)
+	}
+	return h
 }
 
 type channelKey struct{ sender, recipient protocol.ChainID }
 
 // auditHistory checks the whole run once every outbox is empty.
 func (c *checker) auditHistory(final *finalState) {
-	h := &history{blocks: map[protocol.ChainID][]*protocol.Block{}}
+	h := c.newHistory()
 	var err error
 	for partition := range protocol.PartitionID(c.simulation.network.PartitionCount) {
 		err = errors.Join(err, c.collectPartition(h, partition))
@@ -36,33 +47,61 @@ func (c *checker) auditHistory(final *finalState) {
 // collectPartition follows parent hashes from the tip, so that every certificate
 // that was observed must lie on one line of batches.
 func (c *checker) collectPartition(h *history, partition protocol.PartitionID) error {
-	bodies := make([]*protocol.Body, c.tips[partition])
+	batches := make([]*proposal, c.tips[partition])
 	hash := c.certified[batchKey{partition, c.tips[partition]}]
-	for index := range slices.Backward(bodies) {
-		batch := c.proposals[hash]
-		if batch == nil {
+	for index := range slices.Backward(batches) {
+		if batches[index] = c.proposals[hash]; batches[index] == nil {
 			return fmt.Errorf("batch %d of partition %d is certified but was never proposed", index+1, partition)
 		}
-		var err error
-		if bodies[index], _, err = protocol.DecodeBody(c.simulation.network, partition, batch.body); err != nil {
-			return fmt.Errorf("certified batch %d of partition %d: %w", index+1, partition, err)
-		}
-		c.observeCertified(&batch.header)
-		hash = batch.header.Parent
+		c.observeCertified(&batches[index].header)
+		hash = batches[index].header.Parent
 	}
-	for _, body := range bodies {
-		h.acks = append(append(h.acks, body.IncomingAcks...), body.EmittedAcks...)
-		for index := range body.BlockCount() {
-			block := body.GetBlock(index)
-			if h.blocks[block.Chain] = append(h.blocks[block.Chain], block); int(block.Height) != len(h.blocks[block.Chain]) {
-				return fmt.Errorf("block %d of chain %d has height %d", len(h.blocks[block.Chain]), block.Chain, block.Height)
-			}
+	for _, batch := range batches {
+		if err := h.addBatch(c.simulation.network, batch); err != nil {
+			return fmt.Errorf("certified batch %d of partition %d: %w", batch.header.Height, partition, err)
 		}
 	}
 	return nil
 }
 
+func (h *history) addBatch(network *protocol.Network, p *proposal) error {
+	if h.streams != nil {
+		batch, err := p.decodeStreamBatch(network)
+		if err != nil {
+			return err
+		}
+		return h.streams.addBatch(h, &p.header, &batch.Body)
+	}
+	body, _, err := protocol.DecodeBody(network, p.header.Partition, p.body)
+	if err != nil {
+		return err
+	}
+	h.acks = append(append(h.acks, body.IncomingAcks...), body.EmittedAcks...)
+	for index := 0; err == nil && index < body.BlockCount(); index++ {
+		err = h.addBlock(body.GetBlock(index))
+	}
+	return err
+}
+
+func (h *history) addBlock(block *protocol.Block) error {
+	earlierCount := len(h.blocks[block.Chain])
+	switch {
+	case h.streams != nil && block.Height == 0 && earlierCount == 0 && block.Chain >= openChainCount:
+		h.unopened = append(h.unopened, block)
+	case int(block.Height) == earlierCount+1:
+		h.blocks[block.Chain] = append(h.blocks[block.Chain], block)
+	default:
+		return fmt.Errorf("block %d of chain %d has height %d", earlierCount+1, block.Chain, block.Height)
+	}
+	return nil
+}
+
 func (h *history) iterateBlocks(yield func(*protocol.Block) bool) {
+	for _, block := range h.unopened {
+		if !yield(block) {
+			return
+		}
+	}
 	for _, blocks := range h.blocks {
 		for _, block := range blocks {
 			if !yield(block) {
@@ -103,6 +142,9 @@ func (h *history) checkChannels() error {
 		if int(ack.Sequence) > len(getChannel(ack.Sender, ack.Recipient).consumed) {
 			return fmt.Errorf("P1: ack %+v covers a message that was not consumed", ack)
 		}
+	}
+	if h.streams != nil {
+		return h.streams.checkInputs()
 	}
 	return nil
 }
@@ -147,11 +189,14 @@ func (h *history) checkReads(reads []chainRead) error {
 
 // checkBalances requires that balances follow from the payments and sum to the supply.
 func (h *history) checkBalances(final *finalState) error {
-	var total protocol.Amount
+	var total, supply protocol.Amount
+	for _, account := range final.accounts {
+		supply += account.Balance
+	}
 	for id, read := range final.chains {
 		var expected protocol.Amount
 		if id < openChainCount {
-			expected = initialBalance
+			expected = final.accounts[id].Balance
 		}
 		for _, block := range h.blocks[id] {
 			expected += sumPayments(block.Consumed) - sumPayments(block.Outgoing)
@@ -161,8 +206,8 @@ func (h *history) checkBalances(final *finalState) error {
 			return fmt.Errorf("chain %d has balance %d, expected %d", id, read.balance, expected)
 		}
 	}
-	if total != openChainCount*initialBalance {
-		return fmt.Errorf("balances sum to %d, expected %d", total, openChainCount*initialBalance)
+	if total != supply {
+		return fmt.Errorf("balances sum to %d, expected %d", total, supply)
 	}
 	return nil
 }

@@ -35,6 +35,9 @@ type checker struct {
 	// unavailableAtSigning holds the chains that were not running when a digest was signed.
 	unavailableAtSigning map[protocol.Signature][]protocol.ChainID
 
+	// traffic caches measureTraffic.
+	traffic map[protocol.Hash]traffic
+
 	// statement, unless it is nil, has removed batches from the history.
 	statement *protocol.ResumeStatement
 
@@ -72,6 +75,7 @@ func newChecker(s *simulation) *checker {
 		simulation: s, proposals: map[protocol.Hash]*proposal{}, certified: map[batchKey]protocol.Hash{},
 		tips: map[protocol.PartitionID]protocol.BatchHeight{}, votes: map[voteKey]*vote{}, locks: map[*node]map[batchKey]*vote{},
 		unavailableAtSigning: map[protocol.Signature][]protocol.ChainID{}, readHeights: map[readKey]protocol.BlockHeight{},
+		traffic: map[protocol.Hash]traffic{},
 	}
 }
 
@@ -206,20 +210,35 @@ func (c *checker) checkExclusions(cast *vote) error {
 	if len(unavailable) == 0 || batch == nil {
 		return nil
 	}
-	body, _, err := protocol.DecodeBody(c.simulation.network, batch.header.Partition, batch.body)
-	if err != nil {
-		return err
-	}
+	covered, err := c.listCoveredChains(batch)
 	for _, id := range unavailable {
-		isSigned := slices.ContainsFunc(body.EmittedAcks, func(ack protocol.Ack) bool { return ack.Recipient == id })
-		for index := range body.BlockCount() {
-			isSigned = isSigned || body.GetBlock(index).Chain == id
-		}
-		if isSigned && !slices.Contains(cast.signed.Excluded, id) {
+		if slices.Contains(covered, id) && !slices.Contains(cast.signed.Excluded, id) {
 			return fmt.Errorf("it covers chain %d, which is not running", id)
 		}
 	}
-	return nil
+	return err
+}
+
+// listCoveredChains returns the chains for which a vote on p vouches, unless it excludes them.
+func (c *checker) listCoveredChains(p *proposal) (chains []protocol.ChainID, err error) {
+	if c.simulation.usesStreams() {
+		batch, err := p.decodeStreamBatch(c.simulation.network)
+		for index := 0; err == nil && index < len(batch.Blocks); index++ {
+			chains = append(chains, batch.Blocks[index].Chain)
+		}
+		return chains, err
+	}
+	body, _, err := protocol.DecodeBody(c.simulation.network, p.header.Partition, p.body)
+	if err != nil {
+		return nil, err
+	}
+	for _, ack := range body.EmittedAcks {
+		chains = append(chains, ack.Recipient)
+	}
+	for index := range body.BlockCount() {
+		chains = append(chains, body.GetBlock(index).Chain)
+	}
+	return chains, nil
 }
 
 // checkDurability requires that the voted batch would survive a power loss now.

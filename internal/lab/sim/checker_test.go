@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -13,9 +12,9 @@ import (
 	"github.com/corvane-pay/cairn/internal/replica"
 )
 
-func runWithoutFaults(t *testing.T) *simulation {
+func runWithoutFaults(t *testing.T, protocolVersion uint32) *simulation {
 	t.Helper()
-	chosen := drawScenario(rand.New(rand.NewPCG(1, 1)))
+	chosen := drawScenario(1, protocolVersion)
 	chosen.validatorCount, chosen.partitionCount, chosen.byzantineCount = 4, 1, 0
 	chosen.faults, chosen.loadDuration = nil, 2*time.Second
 	s := newSimulation(1, chosen, nil)
@@ -25,7 +24,7 @@ func runWithoutFaults(t *testing.T) *simulation {
 }
 
 func TestCheckerReportsEachViolation(t *testing.T) {
-	s := runWithoutFaults(t)
+	s := runWithoutFaults(t, getVersion())
 	c, n := s.checker, s.nodes[0]
 	firstHash := c.certified[batchKey{0, 1}]
 	header := &c.proposals[firstHash].header
@@ -68,8 +67,8 @@ func TestCheckerReportsEachViolation(t *testing.T) {
 }
 
 func TestAuditReportsEachViolation(t *testing.T) {
-	s := runWithoutFaults(t)
-	h := &history{blocks: map[protocol.ChainID][]*protocol.Block{}}
+	s := runWithoutFaults(t, getVersion())
+	h := s.checker.newHistory()
 	require.NoError(t, s.checker.collectPartition(h, 0))
 	final := s.readFinalState()
 	s.scheduler.RunFor(pollInterval)

@@ -36,6 +36,8 @@ type deliveryAdversary struct {
 	withholds bool
 	// throttles lets the members' own proposals take one delivery per stream and interval, the oldest.
 	throttles bool
+	// forges alters the deliveries and repairs of protocol version 4 that the members send, and complains about every source.
+	forges bool
 	// floodCount valid transfers, each with floodLegCount legs, go to every node per interval until the heal.
 	floodCount, floodLegCount int
 	interval                  time.Duration
@@ -55,6 +57,7 @@ func (s *simulation) drawDeliveryAdversary() {
 		s.startDeliveryAdversary(&deliveryAdversary{
 			members: members, replays: s.drawBool(0.35), withholds: s.drawBool(0.35),
 			floodCount: drawElement(s.random, 0, 0, 4), floodLegCount: 8, interval: 500 * time.Millisecond,
+			forges: s.usesStreams() && s.drawBool(0.35), throttles: s.usesStreams() && s.drawBool(0.2),
 		})
 	}
 }
@@ -75,22 +78,35 @@ func (a *deliveryAdversary) interceptMessage(message envelope) (isWithheld bool)
 		a.throttles && slices.Contains(a.members, message.to) && a.throttleDelivery(message)
 	if isWithheld {
 		a.simulation.counters[eventWithheldDelivery]++
+	} else if a.forges && slices.Contains(a.members, message.from) && message.to.isHonest() {
+		message.payload = a.forgePayload(message)
+		a.simulation.transmitMessage(message)
+		return true
 	}
 	return isWithheld
 }
 
 // throttleDelivery reports whether to drop message. The gap makes the leader start a new session, which begins with the oldest message.
 func (a *deliveryAdversary) throttleDelivery(message envelope) (isWithheld bool) {
-	reader := codec.NewReader(message.payload)
-	if reader.ReadUint8() != wireDelivery {
+	reader, id := codec.NewReader(message.payload), streamID{destination: message.partition}
+	switch reader.ReadUint8() {
+	case wireDelivery:
+		id.source = codec.ReadUnsigned[protocol.PartitionID](reader)
+		reader.ReadUvarint() // session
+		if offset := reader.ReadUvarint(); offset > 0 {
+			return true
+		}
+	case wireStreamDelivery:
+		var source protocol.Certificate
+		source.Decode(reader)
+		id.source = source.Header.Partition
+	default:
 		return false
 	}
-	stream := streamID{codec.ReadUnsigned[protocol.PartitionID](reader), message.partition}
-	reader.ReadUvarint() // session
-	if offset := reader.ReadUvarint(); offset > 0 || a.servedStreams[stream] {
+	if a.servedStreams[id] {
 		return true
 	}
-	a.servedStreams[stream] = true
+	a.servedStreams[id] = true
 	return false
 }
 
@@ -118,6 +134,10 @@ func (a *deliveryAdversary) attackRepeatedly() {
 		for _, old := range slices.Concat(a.captured...) {
 			a.broadcastPayload(member, old.partition, old.lane, old.payload)
 			s.counters[eventReplayedDelivery]++
+		}
+		for partition := 0; a.forges && partition < s.network.PartitionCount; partition++ {
+			complaint := []byte{wireStreamComplaint, byte(s.random.IntN(s.network.PartitionCount))}
+			a.broadcastPayload(member, protocol.PartitionID(partition), peer.LaneDelivery, complaint)
 		}
 		if a.floodCount > 0 && !s.isHealed {
 			a.floodOperations(member, firstFloodChain, firstFloodChain+1)

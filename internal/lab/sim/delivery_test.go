@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -13,7 +12,7 @@ import (
 
 // launchFixedScenario returns a ready network of four validators and two partitions, without random faults.
 func launchFixedScenario(t *testing.T, seed uint64, configure func(*scenario)) *simulation {
-	chosen := drawScenario(rand.New(rand.NewPCG(seed, 1)))
+	chosen := drawScenario(seed, getVersion())
 	chosen.validatorCount, chosen.partitionCount, chosen.distantCount, chosen.hasArchive = 4, 2, 0, false
 	chosen.maxNetworkDelay, chosen.maxDiskDelay = 2*time.Millisecond, 2*time.Millisecond
 	configure(&chosen)
@@ -81,6 +80,17 @@ const (
 	roleRecipientLeader
 )
 
+func (s *simulation) findMember(role memberRole, payer, recipient protocol.ChainID) *node {
+	switch role {
+	case rolePayerLeader:
+		return s.findLeader(payer)
+	case roleRecipientLeader:
+		return s.findLeader(recipient)
+	default:
+		return s.drawNode(func(n *node) bool { return n != s.findLeader(payer) && n != s.findLeader(recipient) })
+	}
+}
+
 // A term lasts an hour, so only a suspicion replaces the leader.
 func TestPaymentsSettleWithinABoundDuringAnAttackOnDelivery(t *testing.T) {
 	t.Parallel()
@@ -106,14 +116,7 @@ func TestPaymentsSettleWithinABoundDuringAnAttackOnDelivery(t *testing.T) {
 				})
 				recipient := s.findRemoteRecipient(payer)
 				require.Less(t, recipient, protocol.ChainID(firstFloodChain))
-				a, member := test.template, s.findLeader(payer)
-				switch test.role {
-				case rolePayerLeader:
-				case roleVoter:
-					member = s.drawNode(func(n *node) bool { return n != s.findLeader(payer) && n != s.findLeader(recipient) })
-				case roleRecipientLeader:
-					member = s.findLeader(recipient)
-				}
+				a, member := test.template, s.findMember(test.role, payer, recipient)
 				member.adversary, a.members, a.interval = &adversary{simulation: s, node: member}, []*node{member}, 40*time.Millisecond
 				s.startDeliveryAdversary(&a)
 				if a.replays {

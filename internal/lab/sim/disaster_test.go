@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"math/rand/v2"
 	"os"
 	"slices"
 	"testing"
@@ -108,11 +107,12 @@ func (s *simulation) damageNodes(chosen disaster, images map[*node]machineImage)
 	}
 	if chosen.needsGovernance {
 		clear(s.checker.readHeights)
+		s.hasLostBatches = true
 	}
 }
 
 func runDisaster(seed uint64, chosen disaster, splitsValidators bool, trace io.Writer) (*simulation, error) {
-	drawn := drawScenario(rand.New(rand.NewPCG(seed, 1)))
+	drawn := drawScenario(seed, getVersion())
 	drawn.partitionCount, drawn.hasArchive, drawn.splitsValidators = len(chosen.damages), true, splitsValidators
 	s := newSimulation(seed, drawn, trace)
 	if err := s.createNetwork(); err != nil {
@@ -186,7 +186,7 @@ func TestDisastersConserveTheSupplyAndNeedGovernanceOnlyAfterALoss(t *testing.T)
 func TestValidatorsOfSeveralNodesKeepEveryPromise(t *testing.T) {
 	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/3, 1); seed++ {
-		drawn := drawScenario(rand.New(rand.NewPCG(seed, 1)))
+		drawn := drawScenario(seed, getVersion())
 		drawn.partitionCount, drawn.splitsValidators, drawn.byzantineCount = 2+int(seed%2), true, 0
 		drawn.faults = slices.DeleteFunc(drawn.faults, func(kind faultKind) bool { return kind.name == "committee change" })
 		_, err := newSimulation(seed, drawn, nil).runScenario()

@@ -11,7 +11,10 @@ import (
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
-const eventProgressLost = "lost or old progress records"
+const (
+	eventProgressLost = "lost or old progress records"
+	faultCongestion   = "congestion"
+)
 
 // faultKind injects one fault that concerns the running node n, and reports
 // whether the fault model allowed it.

@@ -92,7 +92,8 @@ type process struct {
 	stores     []*storage.PartitionStore
 	replicas   []*replica.Replica
 	// unavailableChains holds the chains that the replicas report as not running.
-	unavailableChains map[protocol.ChainID]engine.ChainState
+	unavailableChains   map[protocol.ChainID]engine.ChainState
+	hadUnavailableChain bool
 	// hadStorageFault reports that the process has a legitimate reason to stop.
 	hadStorageFault bool
 	// savedStatementCount and hasDiscardedState belong to applyStatements.
@@ -237,7 +238,7 @@ func (p *process) ObserveChainState(partition protocol.PartitionID, id protocol.
 		p.simulation.checker.reportViolation("%s refused chain %d although its store is intact: %w", p.node.Name, id, cause)
 	}
 	p.simulation.counters["chain "+state.String()]++
-	p.unavailableChains[id] = state
+	p.unavailableChains[id], p.hadUnavailableChain = state, true
 	if state == engine.StateRunning {
 		delete(p.unavailableChains, id)
 	}

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -17,7 +16,7 @@ func runScenarioVariants(t *testing.T, event string, configure func(*scenario)) 
 	t.Parallel()
 	eventCount := 0
 	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/2, 1); seed++ {
-		chosen := drawScenario(rand.New(rand.NewPCG(seed, 1)))
+		chosen := drawScenario(seed, getVersion())
 		configure(&chosen)
 		report, err := newSimulation(seed, chosen, nil).runScenario()
 		if err != nil {

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -10,7 +9,7 @@ import (
 
 func TestPrivatePivotDoesNotStallARestore(t *testing.T) {
 	t.Parallel()
-	chosen := drawScenario(rand.New(rand.NewPCG(0, 1)))
+	chosen := drawScenario(0, getVersion())
 	chosen.validatorCount, chosen.partitionCount, chosen.hasArchive, chosen.maxNetworkDelay = 4, 1, true, time.Millisecond
 	chosen.options.StateSync.ChunkBytes, chosen.options.IdleInterval = 256<<10, 100*time.Millisecond
 	s := newSimulation(0, chosen, nil)

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -21,7 +20,7 @@ const (
 
 // runUnderAttack makes f members behave like template, and requires payments within progressBound for as long as they do.
 func runUnderAttack(seed uint64, validatorCount int, template adversary) (s *simulation, slowest time.Duration, err error) {
-	chosen := drawScenario(rand.New(rand.NewPCG(seed, 1)))
+	chosen := drawScenario(seed, getVersion())
 	chosen.validatorCount, chosen.partitionCount, chosen.leaderTerm = validatorCount, 1, 3*time.Second
 	chosen.maxNetworkDelay, chosen.maxDiskDelay = 10*time.Millisecond, 5*time.Millisecond
 	chosen.options.Proposals.VotesThroughTree = seed%2 == 0

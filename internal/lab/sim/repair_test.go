@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -13,7 +12,7 @@ import (
 func TestChainStoppedAcrossManyCheckpointsIsRepairedFromTheLocalLog(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(2) {
-		chosen := drawScenario(rand.New(rand.NewPCG(seed, 1)))
+		chosen := drawScenario(seed, getVersion())
 		chosen.validatorCount, chosen.partitionCount, chosen.byzantineCount = 4, 1, 0
 		chosen.faults, chosen.maxFaultGap = []faultKind{{"chain write fault", (*simulation).injectChainWriteFault}}, time.Second
 		chosen.options.Ledger.RepairStepBatches = 8

@@ -15,6 +15,10 @@ type scenario struct {
 	hasArchive                                     bool
 	options                                        replica.Options
 	leaderTerm                                     time.Duration
+	// protocolVersion is that of every epoch, except that of genesis with switchesVersion.
+	protocolVersion uint32
+	// canCongest gives one chain the money for injectCongestion.
+	canCongest bool
 	// splitsValidators gives each validator one node for each partition. It excludes Byzantine members and committee changes.
 	splitsValidators bool
 	// parameters, if not nil, replaces newParameters.
@@ -56,9 +60,11 @@ func drawElement[T any](random *rand.Rand, elements ...T) T {
 
 // drawScenario enables a random subset of the faults. Runs with few kinds of
 // fault reach states that a mix of all of them would interrupt.
-func drawScenario(random *rand.Rand) scenario {
+func drawScenario(seed uint64, protocolVersion uint32) scenario {
+	random := rand.New(rand.NewPCG(seed, 1))
 	drawn := scenario{
-		validatorCount: drawElement(random, 4, 4, 4, 4, 5, 7), partitionCount: drawElement(random, 1, 2, 2),
+		protocolVersion: protocolVersion,
+		validatorCount:  drawElement(random, 4, 4, 4, 4, 5, 7), partitionCount: drawElement(random, 1, 2, 2),
 		hasArchive: random.IntN(4) == 0, loadDuration: 12 * time.Second,
 	}
 	drawn.options, drawn.leaderTerm = drawOptions(random)
@@ -76,6 +82,10 @@ func drawScenario(random *rand.Rand) scenario {
 	}
 	drawn.distantCount = drawElement(random, 0, 0, drawn.validatorCount-1, math.MaxInt)
 	drawn.options.Ledger.RepairStepBatches = drawElement(random, 2, 8, drawn.options.Ledger.RepairStepBatches)
+	if protocolVersion == protocol.Version4 && random.IntN(16) == 0 {
+		drawn.canCongest, drawn.options.MaxBatchMessages = true, replica.DefaultOptions().MaxBatchMessages
+		drawn.faults = append(drawn.faults, faultKind{faultCongestion, (*simulation).injectCongestion})
+	}
 	return drawn
 }
 

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"math/rand/v2"
 	"os"
 	"runtime"
 	"slices"
@@ -16,26 +15,33 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
 var (
 	firstSeed   = flag.Uint64("sim.first", 1, "first seed of TestSeedRange")
 	seedCount   = flag.Uint64("sim.count", 12, "number of seeds of TestSeedRange")
+	version     = flag.Uint("sim.version", protocol.Version, "protocol version of the tests that name none")
 	shouldTrace = flag.Bool("sim.trace", false, "print the nodes' logs; use with -sim.count=1")
 )
 
+func getVersion() uint32 { return uint32(*version) }
+
 // runSeedVariants is Run, preceded by a run without distant nodes if seed draws any.
-func runSeedVariants(seed uint64, trace io.Writer) (Report, error) {
-	if drawn := drawScenario(rand.New(rand.NewPCG(seed, 1))); drawn.distantCount > 0 {
+func runSeedVariants(seed uint64, protocolVersion uint32, trace io.Writer) (Report, error) {
+	if drawn := drawScenario(seed, protocolVersion); drawn.distantCount > 0 {
 		drawn.distantCount = 0
 		if report, err := newSimulation(seed, drawn, trace).runScenario(); err != nil {
 			return report, fmt.Errorf("without distant nodes: %w", err)
 		}
 	}
-	return Run(seed, trace)
+	return Run(seed, protocolVersion, trace)
 }
 
-func TestSeedRange(t *testing.T) {
+func TestSeedRange(t *testing.T) { runSeedRange(t, getVersion()) }
+
+func runSeedRange(t *testing.T, protocolVersion uint32) {
 	var trace io.Writer
 	if *shouldTrace {
 		trace = os.Stdout
@@ -46,7 +52,7 @@ func TestSeedRange(t *testing.T) {
 	totals := map[string]int{}
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		group.Go(func() error {
-			report, err := runSeedVariants(seed, trace)
+			report, err := runSeedVariants(seed, protocolVersion, trace)
 			if err != nil {
 				t.Errorf("seed %d: %v", seed, err)
 			}
@@ -68,22 +74,25 @@ func TestSeedRange(t *testing.T) {
 
 func TestRunDependsOnlyOnSeed(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/6, 1); seed++ {
-		first, _ := Run(seed, nil)
-		second, _ := Run(seed, io.Discard)
+		first, _ := Run(seed, getVersion(), nil)
+		second, _ := Run(seed, getVersion(), io.Discard)
 		require.Equal(t, first, second, "seed %d", seed)
 	}
 }
 
-// TestSeedsThatFailed runs the seeds in testdata/failed-seeds.txt.
 func TestSeedsThatFailed(t *testing.T) {
-	content, err := os.ReadFile("testdata/failed-seeds.txt")
+	runListedSeeds(t, "testdata/failed-seeds.txt", protocol.Version3)
+}
+
+func runListedSeeds(t *testing.T, path string, protocolVersion uint32) {
+	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	for field := range strings.FieldsSeq(string(content)) {
 		t.Run(field, func(t *testing.T) {
 			t.Parallel()
 			seed, err := strconv.ParseUint(field, 10, 64)
 			require.NoError(t, err)
-			_, err = runSeedVariants(seed, nil)
+			_, err = runSeedVariants(seed, protocolVersion, nil)
 			require.NoError(t, err)
 		})
 	}

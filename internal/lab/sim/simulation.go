@@ -62,21 +62,24 @@ type simulation struct {
 	cutLinks   map[link]int
 	operations []*protocol.Operation
 	isHealed   bool
+	// hasLostBatches reports a disaster beyond the fault model.
+	hasLostBatches bool
+	shadows        map[protocol.PartitionID]*shadowPartition
 	// interceptSend, if set, sees every message first. It reports whether it takes over the delivery.
 	interceptSend func(message envelope) bool
 }
 
-// Run simulates the scenario that seed determines, and returns the first
+// Run simulates the scenario that seed determines on a network of protocolVersion, and returns the first
 // violation of a guarantee. If trace is not nil, it receives the nodes' logs.
-func Run(seed uint64, trace io.Writer) (Report, error) {
-	return newSimulation(seed, drawScenario(rand.New(rand.NewPCG(seed, 1))), trace).runScenario()
+func Run(seed uint64, protocolVersion uint32, trace io.Writer) (Report, error) {
+	return newSimulation(seed, drawScenario(seed, protocolVersion), trace).runScenario()
 }
 
 func newSimulation(seed uint64, chosen scenario, trace io.Writer) *simulation {
 	s := &simulation{
 		scenario: chosen, random: rand.New(rand.NewPCG(seed, 2)), scheduler: eventloop.NewScheduler(seed, genesisTime.Time()),
 		logger: slog.New(slog.DiscardHandler), counters: map[string]int{},
-		nodesByKey: map[protocol.PublicKey]*node{}, cutLinks: map[link]int{},
+		nodesByKey: map[protocol.PublicKey]*node{}, cutLinks: map[link]int{}, shadows: map[protocol.PartitionID]*shadowPartition{},
 	}
 	s.checker = newChecker(s)
 	if trace != nil {
@@ -140,7 +143,7 @@ func (s *simulation) createNetwork() error {
 		Timestamp: genesisTime, LaunchDeadline: genesisTime.Add(time.Minute),
 		Committee: protocol.EpochRecord{
 			GovernanceKeys: []protocol.PublicKey{governanceSigner.PublicKey()}, GovernanceThreshold: 1,
-			RegistrarKey: registrarSigner.PublicKey(), ProtocolVersion: protocol.Version, LeaderTerm: s.scenario.leaderTerm,
+			RegistrarKey: registrarSigner.PublicKey(), ProtocolVersion: s.scenario.protocolVersion, LeaderTerm: s.scenario.leaderTerm,
 		},
 	}
 	if s.scenario.parameters != nil {
@@ -163,6 +166,9 @@ func (s *simulation) createNetwork() error {
 		})
 	}
 	s.accounts[0].Kind = protocol.ChainRelay
+	if s.scenario.canCongest {
+		s.accounts[congestingChain].Balance = congestingBalance
+	}
 	if err := versions.CommitAccounts(s.genesis, genesis.IterateSlice(s.accounts)); err != nil {
 		return fmt.Errorf("create genesis: %w", err)
 	}
@@ -192,6 +198,7 @@ func (s *simulation) waitUntil(goal string, condition func() bool) {
 		for _, n := range s.nodes {
 			n.isRecovering = n.isRecovering && !n.process.satisfies(isReady)
 		}
+		s.checker.checkStreams()
 		s.advanceCommitteeChange()
 	}
 }

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -12,7 +11,7 @@ import (
 
 // runForgeryScenario makes Byzantine leaders forge one owner signature in each batch.
 func runForgeryScenario(t *testing.T, seed uint64, validatorCount int, configure func(*scenario)) Report {
-	chosen := drawScenario(rand.New(rand.NewPCG(seed, 1)))
+	chosen := drawScenario(seed, getVersion())
 	chosen.validatorCount, chosen.partitionCount, chosen.byzantineCount = validatorCount, 1, (validatorCount-1)/3
 	chosen.faults, chosen.onlyForgesSignatures, chosen.loadDuration = nil, true, 8*time.Second
 	chosen.leaderTerm = 500 * time.Millisecond

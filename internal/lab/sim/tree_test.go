@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,7 +10,7 @@ func TestSeedsWithVotesThroughTheTree(t *testing.T) {
 	t.Parallel()
 	treeProposalCount := 0
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
-		chosen := drawScenario(rand.New(rand.NewPCG(seed, 1)))
+		chosen := drawScenario(seed, getVersion())
 		chosen.options.Proposals.VotesThroughTree, chosen.options.Proposals.SendTimePerKilobyte = true, 0
 		report, err := newSimulation(seed, chosen, nil).runScenario()
 		require.NoError(t, err, "seed %d", seed)

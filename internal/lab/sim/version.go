@@ -2,10 +2,10 @@ package sim
 
 import "github.com/corvane-pay/cairn/internal/protocol"
 
-// exerciseVersions proposes the latest protocol version after a third of the load, and submits
+// exerciseVersions proposes the protocol version of the scenario after a third of the load, and submits
 // an operation of version 2, which nodes must refuse in version 1.
 func (s *simulation) exerciseVersions() {
-	if record := *s.getLatestEpoch(); !record.HasVersion(protocol.Version) && s.proposedEpoch == nil && s.getElapsed() > s.scenario.loadDuration/3 {
+	if record := *s.getLatestEpoch(); !record.HasVersion(s.scenario.protocolVersion) && s.proposedEpoch == nil && s.getElapsed() > s.scenario.loadDuration/3 {
 		record.Epoch++
 		s.proposeEpoch(record)
 	}
@@ -18,8 +18,8 @@ func (s *simulation) exerciseVersions() {
 	s.submitOperation(s.signOperation(operation), func() {})
 }
 
-// proposeEpoch starts a committee change to record, at the latest protocol version.
+// proposeEpoch starts a committee change to record, at the protocol version of the scenario.
 func (s *simulation) proposeEpoch(record protocol.EpochRecord) {
-	record.ProtocolVersion, record.LeaderTerm = protocol.Version, s.scenario.leaderTerm
+	record.ProtocolVersion, record.LeaderTerm = s.scenario.protocolVersion, s.scenario.leaderTerm
 	s.proposedEpoch = &record
 }

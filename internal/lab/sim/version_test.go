@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,7 +16,7 @@ func requireVersionSwitch(t *testing.T, firstVersion uint32) {
 	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/3, 1); seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			drawn := drawScenario(rand.New(rand.NewPCG(seed, 1)))
+			drawn := drawScenario(seed, protocol.Version)
 			drawn.switchesVersion, drawn.startsAtVersion2 = true, firstVersion == protocol.Version2
 			s := newSimulation(seed, drawn, nil)
 			_, err := s.runScenario()

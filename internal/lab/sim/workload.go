@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/engine"
+	"github.com/corvane-pay/cairn/internal/ledger/genesis"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica"
 )
@@ -39,6 +40,13 @@ func (s *simulation) drawOperation() protocol.Operation {
 		return operation
 	case 4:
 		legCount = 1 + s.random.IntN(40) // enough for an outbox of several pages
+	case 5, 6:
+		if s.usesStreams() { // The relay, chain 0, gets subscribers.
+			return drawElement(s.random,
+				protocol.Operation{Kind: protocol.OperationSetSubscriptionPolicy, Policy: protocol.SubscriptionsOpen},
+				protocol.Operation{Kind: protocol.OperationSubscribe, Chain: operation.Chain},
+			)
+		}
 	}
 	operation.Kind = protocol.OperationTransfer
 	for range legCount {
@@ -59,15 +67,23 @@ func (s *simulation) signOperation(operation protocol.Operation) *protocol.Opera
 	return &operation
 }
 
-func computeSignature(operation *protocol.Operation, network *protocol.Network) protocol.Signature {
+// findSigningKey returns the zero key for a committee change.
+func findSigningKey(operation *protocol.Operation) protocol.PublicKey {
 	switch operation.Kind {
 	case protocol.OperationChangeCommittee:
-		return protocol.Signature{}
+		return protocol.PublicKey{}
 	case protocol.OperationOpenChain, protocol.OperationSetQuota:
-		return registrarSigner.Sign(operation.ComputeDigest(network.ID))
+		return registrarSigner.PublicKey()
 	default:
-		return ownerSigner.Sign(operation.ComputeDigest(network.ID))
+		return ownerSigner.PublicKey()
 	}
+}
+
+func computeSignature(operation *protocol.Operation, network *protocol.Network) protocol.Signature {
+	if key := findSigningKey(operation); !key.IsZero() {
+		return signer(key).Sign(operation.ComputeDigest(network.ID))
+	}
+	return protocol.Signature{}
 }
 
 // submitRandomOperation submits a new operation, or repeats any earlier one.
@@ -163,23 +179,28 @@ func (s *simulation) readRandomChain() {
 
 // finalState collects every node's answer about every chain at one instant.
 type finalState struct {
-	chains map[protocol.ChainID]chainRead
+	// accounts are those of genesis.
+	accounts []genesis.Account
+	chains   map[protocol.ChainID]chainRead
 	// missingCount counts the answers that are outstanding, refused, different
-	// from another node's, or that show undelivered messages.
+	// from another node's, or that show undelivered messages. It also counts those of nodes that lag behind a message.
 	missingCount int
 }
 
 func (f *finalState) isSettled() bool { return f != nil && f.missingCount == 0 }
 
 func (s *simulation) readFinalState() *finalState {
-	final := &finalState{chains: map[protocol.ChainID]chainRead{}}
+	final := &finalState{accounts: s.accounts, chains: map[protocol.ChainID]chainRead{}}
+	if s.checker.countUnconsumed() != 0 {
+		final.missingCount++
+	}
 	for _, n := range s.listNodes(s.mustRecover) {
 		for id := range protocol.ChainID(chainCount) {
 			if !n.hostsPartition(s.network.PartitionOf(id)) {
 				continue
 			}
 			final.missingCount++
-			if !n.isRunning() {
+			if !n.process.satisfies(s.checker.hasAppliedAllMessages) {
 				continue
 			}
 			s.readChain(n, id, func(read chainRead) {

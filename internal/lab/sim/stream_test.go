@@ -1,0 +1,230 @@
+package sim
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/lab/fault"
+	"github.com/corvane-pay/cairn/internal/node/peer"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
+)
+
+func launchVersion4(t *testing.T, seed uint64, configure func(*scenario)) *simulation {
+	return launchFixedScenario(t, seed, func(chosen *scenario) {
+		chosen.protocolVersion = protocol.Version4
+		configure(chosen)
+	})
+}
+
+func TestSeedsOfVersion4(t *testing.T) {
+	t.Parallel()
+	runSeedRange(t, protocol.Version4)
+}
+
+func TestRunOfVersion4DependsOnlyOnSeed(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/6, 1); seed++ {
+		first, _ := Run(seed, protocol.Version4, nil)
+		second, _ := Run(seed, protocol.Version4, io.Discard)
+		require.Equal(t, first, second, "seed %d", seed)
+	}
+}
+
+// measureCredit returns the virtual time until a payment from sender is consumed and acknowledged, or more than timeout.
+// Nothing else may pay recipient meanwhile.
+func (s *simulation) measureCredit(sender, recipient protocol.ChainID, timeout time.Duration) time.Duration {
+	start, n := s.getElapsed(), s.drawNode((*node).isHonestAndRunning)
+	var balances []protocol.Amount
+	readBalance := func() { s.readChain(n, recipient, func(read chainRead) { balances = append(balances, read.balance) }) }
+	s.waitUntil("balance", func() bool {
+		readBalance()
+		return len(balances) > 0
+	})
+	s.measureSettlement(sender, recipient, timeout)
+	s.waitUntil("credit", func() bool {
+		readBalance()
+		return slices.Max(balances) > balances[0] || s.getElapsed()-start > timeout
+	})
+	return s.getElapsed() - start
+}
+
+// A term lasts an hour, so only a suspicion replaces the leader.
+func TestPaymentsSettleWithinABoundDuringAnAttackOnStreams(t *testing.T) {
+	t.Parallel()
+	const payer, attackDuration, allChains = 1, 12 * time.Second, 1<<64 - 1
+	for name, test := range map[string]struct {
+		leader        adversary
+		delivery      deliveryAdversary
+		role          memberRole
+		bound         time.Duration
+		expectedEvent string
+	}{
+		"replay":            {adversary{}, deliveryAdversary{replays: true}, roleVoter, time.Second, eventReplayedDelivery},
+		"flood of payrolls": {adversary{}, deliveryAdversary{floodCount: 2, floodLegCount: 300}, roleVoter, 2 * time.Second, eventFloodedOperation},
+		"withheld ranges":   {adversary{}, deliveryAdversary{withholds: true}, roleRecipientLeader, 10 * time.Second, eventWithheldDelivery},
+		"withheld acks":     {adversary{}, deliveryAdversary{withholds: true}, rolePayerLeader, 10 * time.Second, eventWithheldDelivery},
+		"parking":           {adversary{parksMessages: true, sides: allChains}, deliveryAdversary{}, roleRecipientLeader, 10 * time.Second, eventParkedMessages},
+		"forged batches":    {adversary{forgesBatches: true, sides: allChains}, deliveryAdversary{}, roleRecipientLeader, 10 * time.Second, eventForgedStreamBatch},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := *firstSeed; seed < *firstSeed+max(*seedCount/12, 1); seed++ {
+				s := launchVersion4(t, seed, func(chosen *scenario) {
+					chosen.leaderTerm, chosen.options.MaxBatchMessages, chosen.options.MaxBatchOperations = time.Hour, 64, 32
+				})
+				recipient := s.findRemoteRecipient(payer)
+				leader, delivery, member := test.leader, test.delivery, s.findMember(test.role, payer, recipient)
+				leader.simulation, leader.node = s, member
+				member.adversary = &leader
+				delivery.members, delivery.interval = []*node{member}, 40*time.Millisecond
+				s.startDeliveryAdversary(&delivery)
+
+				var slowest time.Duration
+				for end := s.getElapsed() + attackDuration; s.getElapsed() < end && s.checker.violation == nil; {
+					slowest = max(slowest, s.measureCredit(payer, recipient, test.bound))
+					require.LessOrEqual(t, slowest, test.bound, "seed %d%s", seed, s.describeNodes())
+				}
+				t.Logf("seed %d: the slowest payment took %s", seed, slowest)
+				require.Positive(t, s.counters[test.expectedEvent], "seed %d", seed)
+				s.healNetwork()
+				s.requireRecovery()
+				require.NoError(t, s.checker.violation, "seed %d", seed)
+			}
+		})
+	}
+}
+
+func TestForgingSubstituteIsReplaced(t *testing.T) {
+	t.Parallel()
+	const payer, trialCount = 1, 12
+	s := launchVersion4(t, *firstSeed, func(chosen *scenario) { chosen.leaderTerm = time.Hour })
+	recipient := s.findRemoteRecipient(payer)
+	member := s.findMember(roleVoter, payer, recipient)
+	member.adversary = &adversary{simulation: s, node: member}
+	s.startDeliveryAdversary(&deliveryAdversary{members: []*node{member}, forges: true, interval: time.Second})
+	forgePayloads, isProviderSilent := s.interceptSend, false
+	s.interceptSend = func(message envelope) bool {
+		isOwnDelivery := message.from == message.to && message.lane == peer.LaneDelivery && message.payload[0] == wireStreamDelivery
+		return isProviderSilent && isOwnDelivery || forgePayloads(message)
+	}
+	for range trialCount {
+		isProviderSilent = true
+		require.LessOrEqual(t, s.measureCredit(payer, recipient, progressBound), progressBound, s.describeNodes())
+		isProviderSilent = false
+		s.runFor(time.Second)
+	}
+	require.Positive(t, s.counters[eventForgedDelivery])
+	s.healNetwork()
+	s.requireRecovery()
+	require.NoError(t, s.checker.violation)
+}
+
+func TestCongestedChainRefusesOperationsAndDelaysNoOtherChain(t *testing.T) {
+	t.Parallel()
+	const payer, stopped, legCount = 1, 2, v4.CongestionThreshold / 4
+	s := launchVersion4(t, *firstSeed, func(chosen *scenario) {
+		chosen.canCongest, chosen.options.MaxBatchMessages = true, v4.CongestionThreshold
+	})
+	for _, n := range s.nodes {
+		n.faults.Set(fault.Settings{FailWrites: fault.Rule{Probability: 1, Chain: new(protocol.ChainID(stopped))}})
+	}
+	s.submitOperation(s.signPayment(stopped, payer), func() {})
+	s.runFor(2 * s.network.CheckpointInterval)
+
+	legs := slices.Repeat([]protocol.Leg{{Recipient: stopped, Amount: 1}}, legCount)
+	for range 8 {
+		s.submitOperation(s.signOperation(protocol.Operation{Chain: congestingChain, Kind: protocol.OperationTransfer, Legs: legs}), func() {})
+		require.LessOrEqual(t, s.measureCredit(payer, s.findRemoteRecipient(payer), time.Second), time.Second, s.describeNodes())
+	}
+	s.runFor(s.network.OperationTTL)
+	require.GreaterOrEqual(t, s.checker.countUnconsumed(), v4.CongestionThreshold)
+	require.LessOrEqual(t, s.checker.countUnconsumed(), v4.CongestionThreshold+legCount)
+	require.Positive(t, s.counters[eventCongested])
+	s.healNetwork()
+	s.requireRecovery()
+	require.NoError(t, s.checker.violation)
+}
+
+// The payments are only in the merchant's unfinished record, which no source can serve.
+func TestJoinerReportsAndFetchesTheMessagesOfARefusedChain(t *testing.T) {
+	t.Parallel()
+	const merchant = 1
+	s := launchVersion4(t, *firstSeed, func(*scenario) {})
+	settings := fault.Settings{HoldDelivery: true, CorruptSnapshots: fault.Rule{Probability: 1, Chain: new(protocol.ChainID(merchant))}}
+	for _, n := range s.nodes {
+		n.faults.Set(settings)
+	}
+	legs := slices.Repeat([]protocol.Leg{{Recipient: s.findRemoteRecipient(merchant), Amount: 1}}, 300)
+	s.submitOperation(s.signOperation(protocol.Operation{Chain: merchant, Kind: protocol.OperationTransfer, Legs: legs}), func() {})
+	s.runFor(4 * s.network.CheckpointInterval)
+	joiner := s.nodes[0]
+	s.wipeNode(joiner)
+	s.startNode(joiner)
+	countGapMessages := func() uint64 {
+		return joiner.process.getReplica(s.network.PartitionOf(merchant)).Status().Delivery.GapMessages
+	}
+	s.waitUntil("gap", func() bool { return countGapMessages() == uint64(len(legs)) })
+
+	settings.HoldDelivery = false
+	for _, n := range s.nodes {
+		n.faults.Set(settings)
+	}
+	s.waitUntil("delivery", func() bool { return countGapMessages() == 0 && s.checker.countUnconsumed() == 0 })
+	s.healNetwork()
+	s.requireRecovery()
+	require.NoError(t, s.checker.violation)
+}
+
+func TestStreamAuditReportsEachViolation(t *testing.T) {
+	s := runWithoutFaults(t, protocol.Version4)
+	auditAltered := func(alterBody func(*v4.Body) bool) error {
+		h, isAltered := s.checker.newHistory(), false
+		for height := range s.checker.tips[0] {
+			p := s.checker.proposals[s.checker.certified[batchKey{0, height + 1}]]
+			batch, err := p.decodeStreamBatch(s.network)
+			require.NoError(t, err)
+			isAltered = isAltered || len(batch.Blocks) > 0 && alterBody(&batch.Body)
+			if err := h.streams.addBatch(h, &p.header, &batch.Body); err != nil {
+				return err
+			}
+		}
+		return errors.Join(h.streams.checkInputs(), h.checkChannels())
+	}
+	alterConsumed := func(alterMessage func(*v4.Consumed)) func(*v4.Body) bool {
+		return func(body *v4.Body) bool {
+			if consumed := body.Blocks[0].Consumed; len(consumed) > 0 {
+				alterMessage(&consumed[0])
+				return true
+			}
+			return false
+		}
+	}
+	alterAck := func(alterFields func(*v4.Ack)) func(*v4.Body) bool {
+		return func(body *v4.Body) bool {
+			if len(body.Acks) > 0 {
+				alterFields(&body.Acks[0])
+			}
+			return len(body.Acks) > 0
+		}
+	}
+	require.NoError(t, auditAltered(func(*v4.Body) bool { return true }))
+	for expected, alterBody := range map[string]func(*v4.Body) bool{
+		"was not sent before it": alterConsumed(func(consumed *v4.Consumed) { consumed.Amount++ }),
+		"arrives at position":    alterConsumed(func(consumed *v4.Consumed) { consumed.Sequence += 1000 }),
+		"has length":             alterAck(func(ack *v4.Ack) { ack.Length += 1000 }),
+		"no earlier batch":       alterAck(func(ack *v4.Ack) { ack.Congestion.Recipients = []protocol.ChainID{1000} }),
+		"to a congested chain":   alterAck(func(ack *v4.Ack) { ack.Congestion.Recipients = []protocol.ChainID{0, 1, 2, 3, 4, 5, 6, 7} }),
+		"P4": func(body *v4.Body) bool {
+			body.Blocks[0].Checkpoint, body.Blocks[0].Unfinished.Count = v4.CheckpointWithRecord, 1000
+			return true
+		},
+	} {
+		require.ErrorContains(t, auditAltered(alterBody), expected)
+	}
+}
