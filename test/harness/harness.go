@@ -52,6 +52,7 @@ func DefaultSpec() testnet.Spec {
 	spec := testnet.DefaultSpec()
 	spec.CheckpointInterval, spec.SavepointInterval = 2*time.Second, time.Second
 	spec.Config.Testing.TraceFile = testnet.TraceFile
+	spec.ProtocolVersion = GetProtocolVersion()
 	return spec
 }
 

@@ -2,14 +2,32 @@ package v4
 
 import (
 	"fmt"
+	"sync"
 
 	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 )
 
-// body implements engine.Body. It is one pointer, so an interface holds it without an allocation.
-type body struct{ batch *v4.Batch }
+// body implements engine.BlockBody.
+type body struct {
+	batch      *v4.Batch
+	parameters *protocol.Parameters
+
+	// expansion sets expanded and summary for the first reader of history.
+	expansion sync.Once
+	expanded  *protocol.Body
+	summary   *protocol.Summary
+}
+
+func newBody(batch *v4.Batch, network *protocol.Network) *body {
+	return &body{batch: batch, parameters: &network.Parameters}
+}
+
+func (b *body) Unwrap() (*protocol.Body, *protocol.Summary) {
+	b.expansion.Do(func() { b.expanded, b.summary = b.batch.Expand(b.parameters) })
+	return b.expanded, b.summary
+}
 
 // DecodeBatch decodes a body of partition and checks it against the header of certificate. The result aliases encoded.
 func DecodeBatch(
@@ -22,12 +40,12 @@ func DecodeBatch(
 	if err := batch.CheckHeader(&certificate.Header); err != nil {
 		return nil, err
 	}
-	return &engine.Batch{Certificate: certificate, Body: body{batch}}, nil
+	return &engine.Batch{Certificate: certificate, Body: newBody(batch, network)}, nil
 }
 
 // unwrapBody refuses the body that a header of an earlier version has selected.
 func unwrapBody(header *protocol.Header, offered engine.Body) (*v4.Batch, error) {
-	own, isOwn := offered.(body)
+	own, isOwn := offered.(*body)
 	if !isOwn {
 		return nil, fmt.Errorf("%w %d of partition %d: protocol version is %d, expected %d",
 			engine.ErrInvalidBatch, header.Height, header.Partition, header.GetVersion(), protocol.Version4)
@@ -36,17 +54,17 @@ func unwrapBody(header *protocol.Header, offered engine.Body) (*v4.Batch, error)
 }
 
 // UnwrapVersion4 returns the decoded form, which must not be modified.
-func (b body) UnwrapVersion4() *v4.Batch { return b.batch }
+func (b *body) UnwrapVersion4() *v4.Batch { return b.batch }
 
-func (b body) Encoded() []byte                        { return b.batch.Encoded }
-func (b body) FindEpochChange() *protocol.EpochChange { return b.batch.EpochChange }
+func (b *body) Encoded() []byte                        { return b.batch.Encoded }
+func (b *body) FindEpochChange() *protocol.EpochChange { return b.batch.EpochChange }
 
-func (b body) ProveCommitteeChange(certificate *protocol.Certificate) *protocol.EpochChange {
+func (b *body) ProveCommitteeChange(certificate *protocol.Certificate) *protocol.EpochChange {
 	return b.batch.ProveCommitteeChange(certificate)
 }
 
 // CountItems counts a block with inputs as an ordinary one, even if it is a checkpoint. No ack changes a chain.
-func (b body) CountItems() engine.BodyCounts {
+func (b *body) CountItems() engine.BodyCounts {
 	counts := engine.BodyCounts{Messages: len(b.batch.Parked)}
 	for index := range b.batch.Blocks {
 		block := &b.batch.Blocks[index]
@@ -63,7 +81,7 @@ func (b body) CountItems() engine.BodyCounts {
 
 func hasInputs(block *v4.Block) bool { return len(block.Consumed)+len(block.Operations) > 0 }
 
-func (b body) IterateOperations(yield func(*protocol.Operation, protocol.Result) bool) {
+func (b *body) IterateOperations(yield func(*protocol.Operation, protocol.Result) bool) {
 	for blockIndex := range b.batch.Blocks {
 		operations := b.batch.Blocks[blockIndex].Operations
 		for index := range operations {
@@ -74,7 +92,7 @@ func (b body) IterateOperations(yield func(*protocol.Operation, protocol.Result)
 	}
 }
 
-func (b body) IterateConsumed(yield func(engine.ConsumedMessage) bool) {
+func (b *body) IterateConsumed(yield func(engine.ConsumedMessage) bool) {
 	for blockIndex := range b.batch.Blocks {
 		block := &b.batch.Blocks[blockIndex]
 		for index := range block.Consumed {
@@ -90,7 +108,7 @@ func (b body) IterateConsumed(yield func(engine.ConsumedMessage) bool) {
 }
 
 // IterateChains yields a checkpoint with inputs twice, as both kinds of block.
-func (b body) IterateChains(yield func(protocol.ChainID, bool) bool) {
+func (b *body) IterateChains(yield func(protocol.ChainID, bool) bool) {
 	for index := range b.batch.Blocks {
 		block := &b.batch.Blocks[index]
 		if block.IsUnopened() {

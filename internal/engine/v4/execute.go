@@ -24,13 +24,13 @@ type batchExecutor struct {
 // execution implements engine.Execution.
 type execution struct {
 	result *partition.Execution
-	batch  *v4.Batch
+	*body
 	// header and epoch suffice to execute batch again.
 	header protocol.Header
 	epoch  *protocol.EpochRecord
 }
 
-func (e *execution) Body() engine.Body                { return body{e.batch} }
+func (e *execution) Body() engine.Body                { return e.body }
 func (e *execution) Authorizations() []engine.Request { return e.result.Authorizations }
 
 func (e *execution) IterateOutcomes(yield func(*engine.Request, engine.Outcome) bool) {
@@ -106,7 +106,7 @@ func (b *batchExecutor) Build(input engine.BuildInput, header *protocol.Header) 
 	for source, count := range takenCounts {
 		selection.CutRange(protocol.PartitionID(source), count)
 	}
-	return &execution{result: result, batch: batch, header: *header, epoch: input.Epoch}, nil
+	return &execution{result: result, body: newBody(batch, state.network), header: *header, epoch: input.Epoch}, nil
 }
 
 // Execute implements engine.BatchExecutor.
@@ -148,7 +148,7 @@ func (b *batchExecutor) executeBody(header *protocol.Header, offered engine.Body
 	if !isKnown {
 		return nil, fmt.Errorf("execute batch %d of partition %d: %w %d", header.Height, header.Partition, protocol.ErrUnknownEpoch, header.Epoch)
 	}
-	e := &execution{batch: batch, header: *header, epoch: epoch}
+	e := &execution{body: newBody(batch, b.state.network), header: *header, epoch: epoch}
 	if e.result, err = b.executeBatch(e, isCertified); err != nil {
 		return nil, err
 	}

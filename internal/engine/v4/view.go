@@ -24,12 +24,7 @@ type accountVersion struct {
 }
 
 func (a *accountVersion) State() engine.AccountState {
-	row, details := &a.draft.Row, a.details
-	return engine.AccountState{
-		Owner: row.Owner, Kind: row.Kind, Balance: row.Balance, Quota: details.Quota, Epoch: details.Epoch,
-		SubscriptionPolicy: account.GetSubscriptionPolicy(row.Kind, &details.Extension),
-		Subscribers:        details.Subscribers, ApprovedSubscribers: details.ApprovedSubscribers,
-	}
+	return account.DescribeState(&a.draft.State, &a.details.Extension)
 }
 
 func (a *accountVersion) FindOutcome(id protocol.OperationID) (engine.Outcome, bool, error) {
@@ -71,8 +66,10 @@ func (c *chainVersion) Height() protocol.BlockHeight      { return c.draft.Heigh
 func (c *chainVersion) BlockHash() protocol.Hash          { return c.draft.BlockHash }
 func (c *chainVersion) BatchHeight() protocol.BatchHeight { return c.draft.BatchHeight }
 func (c *chainVersion) CountUndelivered() uint64          { return c.undeliveredCount }
-func (c *chainVersion) EncodeState() []byte               { return c.draft.AppendHashPreimage(nil, c.ID()) }
-func (c *chainVersion) ComputeStateHash() protocol.Hash   { return c.draft.ComputeHash(c.ID()) }
+func (c *chainVersion) EncodeState() []byte {
+	return c.draft.AppendProof(nil, c.ID(), &c.details.Extension)
+}
+func (c *chainVersion) ComputeStateHash() protocol.Hash { return c.draft.ComputeHash(c.ID()) }
 
 func (c *chainVersion) ReadRecord(name []byte) (value []byte, found bool, err error) {
 	if c.details.Records.IsZero() {
