@@ -51,6 +51,7 @@ linters:
             - github.com/corvane-pay/cairn/internal/protocol/codec$
             - github.com/corvane-pay/cairn/internal/protocol/merkle$
             - github.com/corvane-pay/cairn/internal/protocol$
+            - github.com/corvane-pay/cairn/internal/protocol/v4$
           deny:
             - *other-packages
         state-machines:
@@ -210,6 +211,7 @@ linters:
             - github.com/corvane-pay/cairn/internal/ledger/chain$
             - github.com/corvane-pay/cairn/internal/protocol/codec$
             - github.com/corvane-pay/cairn/internal/protocol/merkle$
+            - github.com/corvane-pay/cairn/internal/protocol/v4$
             - github.com/corvane-pay/cairn/internal/clientlib/nodepool$
             - github.com/corvane-pay/cairn/internal/protocol$
             - github.com/corvane-pay/cairn/internal/clientlib/receipt$
@@ -317,6 +319,9 @@ linters:
             - github.com/corvane-pay/cairn/internal/ops/netdir$
             - github.com/corvane-pay/cairn/internal/clientlib/nodepool$
             - github.com/corvane-pay/cairn/internal/protocol$
+            - github.com/corvane-pay/cairn/internal/protocol/accumulator$
+            - github.com/corvane-pay/cairn/internal/protocol/merkle$
+            - github.com/corvane-pay/cairn/internal/protocol/v4$
             - github.com/corvane-pay/cairn/internal/node/trace$
             - github.com/corvane-pay/cairn/proto/cairn/v1$
           deny:

@@ -587,6 +587,44 @@ paths:
             application/json:
               schema:
                 $ref: '#/components/schemas/cairn.v1.ListOutboxResponse'
+  /cairn.v1.CairnService/ListQueue:
+    post:
+      tags:
+        - cairn.v1.CairnService
+      summary: ListQueue
+      description: |-
+        ListQueue returns one page of a partition's inbox, or of one of its streams.
+         It needs protocol version 4.
+      operationId: cairn.v1.CairnService.ListQueue
+      parameters:
+        - name: Connect-Protocol-Version
+          in: header
+          required: true
+          schema:
+            $ref: '#/components/schemas/connect-protocol-version'
+        - name: Connect-Timeout-Ms
+          in: header
+          schema:
+            $ref: '#/components/schemas/connect-timeout-header'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/cairn.v1.ListQueueRequest'
+        required: true
+      responses:
+        default:
+          description: Error
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/connect.error'
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/cairn.v1.ListQueueResponse'
   /cairn.v1.CairnService/ListRecords:
     post:
       tags:
@@ -2471,6 +2509,63 @@ components:
           title: has_more
       title: ListOutboxResponse
       additionalProperties: false
+    cairn.v1.ListQueueRequest:
+      type: object
+      properties:
+        partition:
+          type: integer
+          title: partition
+        destination:
+          type:
+            - integer
+            - "null"
+          title: destination
+          description: |-
+            Selects the unacknowledged messages of the stream to this partition. If it
+             is absent, the queue is the inbox.
+        pageToken:
+          type: string
+          title: page_token
+          format: byte
+          description: The next_page_token of the previous page.
+        limit:
+          type: integer
+          title: limit
+          description: The default and maximum is 1,000.
+        options:
+          title: options
+          $ref: '#/components/schemas/cairn.v1.ReadOptions'
+      title: ListQueueRequest
+      additionalProperties: false
+    cairn.v1.ListQueueResponse:
+      type: object
+      properties:
+        position:
+          title: position
+          $ref: '#/components/schemas/cairn.v1.Position'
+        streams:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.StreamState'
+          title: streams
+          description: |-
+            One element for each partition, in order. The messages root of the
+             position's batch commits to them.
+        messages:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.QueuedMessage'
+          title: messages
+          description: |-
+            A stream is sorted by sequence, and the inbox by recipient, sender and
+             sequence.
+        nextPageToken:
+          type: string
+          title: next_page_token
+          format: byte
+          description: Empty on the last page.
+      title: ListQueueResponse
+      additionalProperties: false
     cairn.v1.ListRecordsRequest:
       type: object
       properties:
@@ -3197,6 +3292,22 @@ components:
       title: ProvenChain
       additionalProperties: false
       description: ProvenChain is a chain and, if the request asked for it, its proof.
+    cairn.v1.QueuedMessage:
+      type: object
+      properties:
+        message:
+          title: message
+          $ref: '#/components/schemas/cairn.v1.Message'
+        blockHeight:
+          type:
+            - integer
+            - string
+          title: block_height
+          format: int64
+          description: The sender's block, or 0 in a refund for a chain that is not open.
+      title: QueuedMessage
+      additionalProperties: false
+      description: QueuedMessage is a message whose sequence is its position in its stream.
     cairn.v1.Quota:
       type: object
       properties:
@@ -3605,6 +3716,44 @@ components:
           description: batch_height with its network and partition. Store this to resume.
       title: StreamBatchesResponse
       additionalProperties: false
+    cairn.v1.StreamPrefix:
+      type: object
+      properties:
+        length:
+          type:
+            - integer
+            - string
+          title: length
+          format: int64
+        bytes:
+          type:
+            - integer
+            - string
+          title: bytes
+          format: int64
+        root:
+          type: string
+          title: root
+      title: StreamPrefix
+      additionalProperties: false
+      description: StreamPrefix commits to the first messages of a stream.
+    cairn.v1.StreamState:
+      type: object
+      properties:
+        sent:
+          title: sent
+          description: Prefixes of the stream to the peer.
+          $ref: '#/components/schemas/cairn.v1.StreamPrefix'
+        acked:
+          title: acked
+          $ref: '#/components/schemas/cairn.v1.StreamPrefix'
+        consumed:
+          title: consumed
+          description: The messages from the peer that are in blocks or in the inbox.
+          $ref: '#/components/schemas/cairn.v1.StreamPrefix'
+      title: StreamState
+      additionalProperties: false
+      description: StreamState describes the streams between a partition and one peer.
     cairn.v1.StreamStatementRequest:
       type: object
       properties:

@@ -38,6 +38,7 @@ var expectedPermissions = map[protoreflect.Name]struct{ request, scopes string }
 	"GetChain":            {`{"chain": 1}`, chainReaders},
 	"GetChains":           {`{"chains": [1]}`, chainReaders},
 	"ListChains":          {`{}`, "read-all"},
+	"ListQueue":           {`{}`, "read-all"},
 	"GetRecord":           {`{"chain": 1}`, chainReaders},
 	"ListRecords":         {`{"chain": 1}`, chainReaders},
 	"ListOutbox":          {`{"chain": 1}`, chainReaders},

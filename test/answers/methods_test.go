@@ -102,6 +102,13 @@ func (n *testNetwork) listCalls(node localnet.Node, s *subject, routing cairnv1.
 			return getError(service.GetChains(ctx, &cairnv1.GetChainsRequest{Chains: []uint64{subjectChain}, Options: options}))
 		},
 		"ListChains": func() error { return getError(service.ListChains(ctx, &cairnv1.ListChainsRequest{Options: options})) },
+		"ListQueue": func() error {
+			_, err := service.ListQueue(ctx, &cairnv1.ListQueueRequest{Options: options})
+			if err != nil && cairnv1.ConvertError(err).Is(client.ErrInvalidRequest) {
+				return nil // A node that may answer says that protocol version 3 has no queues.
+			}
+			return err
+		},
 		"GetRecord": func() error {
 			return getError(service.GetRecord(ctx, &cairnv1.GetRecordRequest{Chain: subjectChain, Key: s.record.Key, Options: options}))
 		},

@@ -51,6 +51,8 @@ var errorReasons = []struct {
 	{replica.ErrInterrupted, cairnv1.ErrorReason_ERROR_REASON_NOT_READY},
 	{replica.ErrNotReady, cairnv1.ErrorReason_ERROR_REASON_NOT_READY},
 	{replica.ErrStopped, cairnv1.ErrorReason_ERROR_REASON_STOPPED},
+	{engine.ErrInvalidPageToken, cairnv1.ErrorReason_ERROR_REASON_INVALID_REQUEST},
+	{engine.ErrStreamGap, cairnv1.ErrorReason_ERROR_REASON_UNAVAILABLE},
 	{engine.ErrUnknownChain, cairnv1.ErrorReason_ERROR_REASON_UNKNOWN_CHAIN},
 	{engine.ErrChainStopped, cairnv1.ErrorReason_ERROR_REASON_STOPPED},
 	{engine.ErrChainRefused, cairnv1.ErrorReason_ERROR_REASON_CHAIN_REFUSED},

@@ -83,7 +83,7 @@ func countEncodedLegs(operation []byte) int {
 func estimatePageBytes(request any) int64 {
 	switch request.(type) {
 	case *cairnv1.GetChainsRequest, *cairnv1.ListChainsRequest, *cairnv1.ListRecordsRequest, *cairnv1.ListOutboxRequest,
-		*cairnv1.GetPaymentRequest, *cairnv1.FindBlockRequest:
+		*cairnv1.ListQueueRequest, *cairnv1.GetPaymentRequest, *cairnv1.FindBlockRequest:
 		return pageBytes
 	default:
 		return 0

@@ -39,7 +39,7 @@ func authorizeRequest(caller *access.Caller, request any) error {
 		return caller.RequireChains(chains...)
 	case *cairnv1.GetPaymentRequest:
 		return caller.RequireChains(request.GetSender())
-	case *cairnv1.ListChainsRequest, *cairnv1.StreamBatchesRequest, *cairnv1.GetRecoveryLogRequest:
+	case *cairnv1.ListChainsRequest, *cairnv1.ListQueueRequest, *cairnv1.StreamBatchesRequest, *cairnv1.GetRecoveryLogRequest:
 		return caller.RequireReadAll()
 	case *cairnv1.GetStatusRequest:
 		return caller.RequireStatus()

@@ -37,6 +37,7 @@ var requiredFields = map[protoreflect.FullName]protoreflect.Name{
 	"cairn.v1.LegSelector.payer":                    "",
 	"cairn.v1.ListChainsRequest.partition":          "",
 	"cairn.v1.ListOutboxRequest.chain":              "",
+	"cairn.v1.ListQueueRequest.partition":           "",
 	"cairn.v1.ListRecordsRequest.chain":             "",
 	"cairn.v1.Operation.chain":                      "",
 	"cairn.v1.StreamBatchesRequest.partition":       "",

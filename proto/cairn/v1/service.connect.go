@@ -5,12 +5,11 @@
 package cairnv1
 
 import (
+	connect "connectrpc.com/connect"
 	context "context"
 	errors "errors"
 	http "net/http"
 	strings "strings"
-
-	connect "connectrpc.com/connect"
 )
 
 // This is a compile-time assertion to ensure that this generated file and the connect package are
@@ -60,6 +59,8 @@ const (
 	// CairnServiceGetChannelsProcedure is the fully-qualified name of the CairnService's GetChannels
 	// RPC.
 	CairnServiceGetChannelsProcedure = "/cairn.v1.CairnService/GetChannels"
+	// CairnServiceListQueueProcedure is the fully-qualified name of the CairnService's ListQueue RPC.
+	CairnServiceListQueueProcedure = "/cairn.v1.CairnService/ListQueue"
 	// CairnServiceGetBlockProcedure is the fully-qualified name of the CairnService's GetBlock RPC.
 	CairnServiceGetBlockProcedure = "/cairn.v1.CairnService/GetBlock"
 	// CairnServiceStreamBatchesProcedure is the fully-qualified name of the CairnService's
@@ -123,6 +124,9 @@ type CairnServiceClient interface {
 	ListOutbox(context.Context, *ListOutboxRequest) (*ListOutboxResponse, error)
 	// GetChannels returns channel sequence numbers of chains in one partition.
 	GetChannels(context.Context, *GetChannelsRequest) (*GetChannelsResponse, error)
+	// ListQueue returns one page of a partition's inbox, or of one of its streams.
+	// It needs protocol version 4.
+	ListQueue(context.Context, *ListQueueRequest) (*ListQueueResponse, error)
 	// GetBlock returns one certified block.
 	GetBlock(context.Context, *GetBlockRequest) (*GetBlockResponse, error)
 	// StreamBatches returns a partition's certified batches in order, without gaps.
@@ -235,6 +239,12 @@ func NewCairnServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			connect.WithSchema(cairnServiceMethods.ByName("GetChannels")),
 			connect.WithClientOptions(opts...),
 		),
+		listQueue: connect.NewClient[ListQueueRequest, ListQueueResponse](
+			httpClient,
+			baseURL+CairnServiceListQueueProcedure,
+			connect.WithSchema(cairnServiceMethods.ByName("ListQueue")),
+			connect.WithClientOptions(opts...),
+		),
 		getBlock: connect.NewClient[GetBlockRequest, GetBlockResponse](
 			httpClient,
 			baseURL+CairnServiceGetBlockProcedure,
@@ -335,6 +345,7 @@ type cairnServiceClient struct {
 	listRecords         *connect.Client[ListRecordsRequest, ListRecordsResponse]
 	listOutbox          *connect.Client[ListOutboxRequest, ListOutboxResponse]
 	getChannels         *connect.Client[GetChannelsRequest, GetChannelsResponse]
+	listQueue           *connect.Client[ListQueueRequest, ListQueueResponse]
 	getBlock            *connect.Client[GetBlockRequest, GetBlockResponse]
 	streamBatches       *connect.Client[StreamBatchesRequest, StreamBatchesResponse]
 	watchChain          *connect.Client[WatchChainRequest, WatchChainResponse]
@@ -440,6 +451,15 @@ func (c *cairnServiceClient) ListOutbox(ctx context.Context, req *ListOutboxRequ
 // GetChannels calls cairn.v1.CairnService.GetChannels.
 func (c *cairnServiceClient) GetChannels(ctx context.Context, req *GetChannelsRequest) (*GetChannelsResponse, error) {
 	response, err := c.getChannels.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListQueue calls cairn.v1.CairnService.ListQueue.
+func (c *cairnServiceClient) ListQueue(ctx context.Context, req *ListQueueRequest) (*ListQueueResponse, error) {
+	response, err := c.listQueue.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -581,6 +601,9 @@ type CairnServiceHandler interface {
 	ListOutbox(context.Context, *ListOutboxRequest) (*ListOutboxResponse, error)
 	// GetChannels returns channel sequence numbers of chains in one partition.
 	GetChannels(context.Context, *GetChannelsRequest) (*GetChannelsResponse, error)
+	// ListQueue returns one page of a partition's inbox, or of one of its streams.
+	// It needs protocol version 4.
+	ListQueue(context.Context, *ListQueueRequest) (*ListQueueResponse, error)
 	// GetBlock returns one certified block.
 	GetBlock(context.Context, *GetBlockRequest) (*GetBlockResponse, error)
 	// StreamBatches returns a partition's certified batches in order, without gaps.
@@ -687,6 +710,12 @@ func NewCairnServiceHandler(svc CairnServiceHandler, opts ...connect.HandlerOpti
 		CairnServiceGetChannelsProcedure,
 		svc.GetChannels,
 		connect.WithSchema(cairnServiceMethods.ByName("GetChannels")),
+		connect.WithHandlerOptions(opts...),
+	)
+	cairnServiceListQueueHandler := connect.NewUnaryHandlerSimple(
+		CairnServiceListQueueProcedure,
+		svc.ListQueue,
+		connect.WithSchema(cairnServiceMethods.ByName("ListQueue")),
 		connect.WithHandlerOptions(opts...),
 	)
 	cairnServiceGetBlockHandler := connect.NewUnaryHandlerSimple(
@@ -797,6 +826,8 @@ func NewCairnServiceHandler(svc CairnServiceHandler, opts ...connect.HandlerOpti
 			cairnServiceListOutboxHandler.ServeHTTP(w, r)
 		case CairnServiceGetChannelsProcedure:
 			cairnServiceGetChannelsHandler.ServeHTTP(w, r)
+		case CairnServiceListQueueProcedure:
+			cairnServiceListQueueHandler.ServeHTTP(w, r)
 		case CairnServiceGetBlockProcedure:
 			cairnServiceGetBlockHandler.ServeHTTP(w, r)
 		case CairnServiceStreamBatchesProcedure:
@@ -876,6 +907,10 @@ func (UnimplementedCairnServiceHandler) ListOutbox(context.Context, *ListOutboxR
 
 func (UnimplementedCairnServiceHandler) GetChannels(context.Context, *GetChannelsRequest) (*GetChannelsResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cairn.v1.CairnService.GetChannels is not implemented"))
+}
+
+func (UnimplementedCairnServiceHandler) ListQueue(context.Context, *ListQueueRequest) (*ListQueueResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cairn.v1.CairnService.ListQueue is not implemented"))
 }
 
 func (UnimplementedCairnServiceHandler) GetBlock(context.Context, *GetBlockRequest) (*GetBlockResponse, error) {
