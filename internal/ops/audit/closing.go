@@ -16,16 +16,24 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 )
 
-// A closing file is closingMagic, the network ID, a timestamp, the two flags of closingFile, the model of each partition
+// A closing file is the magic of its format, the network ID, a timestamp, the two flags of closingFile, the model of each partition
 // after every batch up to that timestamp, and the SHA-256 of all that. It omits the operations that have expired.
-// Equal models have equal files. Format 1 has neither the flags nor the idle channels.
-const closingMagic, format1Magic = "cairn closing 2\n", "cairn closing 1\n"
+// Equal models have equal files. Format 1 has neither the flags nor the idle channels. Format 3 adds the
+// model of protocol version 4, and is written only if a partition has that version.
+var closingMagics = []string{1: "cairn closing 1\n", 2: "cairn closing 2\n", 3: "cairn closing 3\n"}
 
 // encodeClosing returns the current model, which must be that after every batch up to timestamp.
 func (a *auditor) encodeClosing(timestamp protocol.Timestamp) []byte {
+	format := 2
+	if slices.ContainsFunc(a.partitions, func(p *partition) bool { return p.version4 != nil }) {
+		format = 3
+	}
 	parts := make([][]byte, len(a.partitions))
 	_ = a.forEachPartition(func(p *partition) error {
 		parts[p.id] = p.appendModel(nil, timestamp)
+		if format == 3 {
+			parts[p.id] = codec.AppendOptional(parts[p.id], p.version4)
+		}
 		return nil
 	})
 	networkID := a.genesis.Network().ID
@@ -33,7 +41,7 @@ func (a *auditor) encodeClosing(timestamp protocol.Timestamp) []byte {
 	if a.closing != nil {
 		hasIdleChannels, hasPastChannels = a.closing.hasIdleChannels, a.closing.hasPastChannels
 	}
-	header := codec.AppendInt64(append([]byte(closingMagic), networkID[:]...), timestamp)
+	header := codec.AppendInt64(append([]byte(closingMagics[format]), networkID[:]...), timestamp)
 	header = codec.AppendBool(codec.AppendBool(header, hasIdleChannels), hasPastChannels)
 	content := slices.Concat(append([][]byte{header}, parts...)...)
 	checksum := sha256.Sum256(content)
@@ -68,12 +76,16 @@ func (p *partition) appendModel(buffer []byte, timestamp protocol.Timestamp) []b
 		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, p.outgoing[key].sent), p.outgoing[key].acknowledged)
 	}
 	buffer = codec.AppendCount(buffer, len(p.inFlight))
-	for _, key := range slices.SortedFunc(maps.Keys(p.inFlight), func(x, y messageKey) int {
-		return cmp.Or(compareChannels(x.channel, y.channel), cmp.Compare(x.sequence, y.sequence))
-	}) {
+	for _, key := range p.sortInFlight() {
 		buffer = codec.AppendInt64(p.inFlight[key].AppendTo(buffer), p.inFlight[key].timestamp)
 	}
 	return p.executed.appendUnexpired(buffer, timestamp.Add(-p.genesis.OperationTTL))
+}
+
+func (p *partition) sortInFlight() []messageKey {
+	return slices.SortedFunc(maps.Keys(p.inFlight), func(x, y messageKey) int {
+		return cmp.Or(compareChannels(x.channel, y.channel), cmp.Compare(x.sequence, y.sequence))
+	})
 }
 
 // appendUnexpired encodes the operations whose IDs are later than earliest.
@@ -104,7 +116,7 @@ type closingFile struct {
 	path      string
 	timestamp protocol.Timestamp
 	models    []byte
-	isFormat1 bool
+	format    int
 	// hasIdleChannels is false for format 1 and for the closings that continue one.
 	hasIdleChannels bool
 	// hasPastChannels reports that the genesis accounts define channels.
@@ -119,22 +131,24 @@ func readClosing(path string, genesis *protocol.Genesis) (*closingFile, error) {
 	if err != nil {
 		return nil, err
 	}
-	closing := &closingFile{path: path, isFormat1: bytes.HasPrefix(content, []byte(format1Magic))}
-	if !closing.isFormat1 && !bytes.HasPrefix(content, []byte(closingMagic)) {
-		return nil, fmt.Errorf("%s is not a closing of this version: it starts with %q, expected %q", path, content[:min(len(content), len(closingMagic))], closingMagic)
+	latestMagic := closingMagics[len(closingMagics)-1]
+	magic := string(content[:min(len(content), len(latestMagic))])
+	closing := &closingFile{path: path, format: slices.Index(closingMagics, magic)}
+	if closing.format < 1 {
+		return nil, fmt.Errorf("%s is not a closing of this version: it starts with %q, expected %q or an earlier format", path, magic, latestMagic)
 	}
 	end := len(content) - sha256.Size
-	if end < len(closingMagic) || sha256.Sum256(content[:end]) != [sha256.Size]byte(content[end:]) {
+	if end < len(magic) || sha256.Sum256(content[:end]) != [sha256.Size]byte(content[end:]) {
 		return nil, fmt.Errorf("closing %s is truncated or altered: its checksum does not match", path)
 	}
-	reader := codec.NewReader(content[len(closingMagic):end])
+	reader := codec.NewReader(content[len(magic):end])
 	var networkID protocol.Hash
 	reader.ReadFixed(networkID[:])
 	if expected := genesis.Network().ID; networkID != expected {
 		return nil, fmt.Errorf("closing %s belongs to network %s, expected %s", path, networkID, expected)
 	}
 	closing.timestamp = protocol.Timestamp(reader.ReadInt64())
-	if !closing.isFormat1 {
+	if closing.format > 1 {
 		closing.hasIdleChannels, closing.hasPastChannels = reader.ReadBool(), reader.ReadBool()
 	}
 	closing.models = reader.ReadRaw(reader.Remaining())
@@ -146,6 +160,10 @@ func (a *auditor) loadClosing() (err error) {
 	reader := codec.NewReader(a.closing.models)
 	for _, p := range a.partitions {
 		p.decodeModel(reader)
+		if a.closing.format >= 3 && reader.ReadBool() {
+			p.version4 = newVersion4Model(p)
+			p.version4.Decode(reader)
+		}
 	}
 	if err := reader.Finish(); err != nil {
 		return fmt.Errorf("closing %s: %w", a.closing.path, err)
@@ -177,7 +195,7 @@ func (p *partition) decodeModel(reader *codec.Reader) {
 		if reader.ReadBool() {
 			chain.unpaid = &unpaidModel{limit: reader.ReadUvarint(), used: reader.ReadUvarint(), hour: time.Unix(reader.ReadInt64(), 0).UTC()}
 		}
-		if !p.closing.isFormat1 {
+		if p.closing.format > 1 {
 			var recipient protocol.ChainID
 			chain.idleChannels = codec.ReadListFunc(reader, math.MaxInt32, func(idle *idleChannel) {
 				recipient += readChain()
@@ -192,7 +210,7 @@ func (p *partition) decodeModel(reader *codec.Reader) {
 	for range reader.ReadCount(math.MaxInt32) {
 		message := &protocol.Message{}
 		message.Decode(reader)
-		p.inFlight[getMessageKey(message)] = timedMessage{message, protocol.Timestamp(reader.ReadInt64())}
+		p.inFlight[getMessageKey(message)] = timedMessage{Message: message, timestamp: protocol.Timestamp(reader.ReadInt64())}
 	}
 	count := reader.ReadCount(math.MaxInt32)
 	p.executed = operationWindow{current: make(map[operationKey]struct{}, count)} // The first operation starts the next generation.

@@ -131,6 +131,14 @@ func TestClosingOfFormat1OpensAndMakesTheOrderCheckPartial(t *testing.T) {
 	}
 }
 
+// The file is the same closing in format 2, which a network without protocol version 4 still writes.
+func TestClosingOfFormat2OpensAndIsUnchanged(t *testing.T) {
+	f, path := newFixtureWithIdleChannel(1, 3), filepath.Join("testdata", "format-2.closing")
+	require.Equal(t, readFile(t, path), readFile(t, f.saveClosing(t, "", 3500)))
+	f.options = Options{SincePath: path}
+	require.Equal(t, StatusPassed, findStatus(f.requireCleanAudit(t), CheckOrder))
+}
+
 func TestFailedAuditWritesNoClosing(t *testing.T) {
 	f := newFixture()
 	f.bodies[1].Blocks[1].Outgoing = nil

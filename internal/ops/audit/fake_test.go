@@ -10,6 +10,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/ledger/genesis"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -92,7 +93,7 @@ func (n *fakeNetwork) ListNodes() (nodes []client.Node) {
 
 func (n *fakeNetwork) ConnectNode(described client.Node) service { return n.nodes[described.Key[0]] }
 
-func (n *fakeNetwork) StreamBatches(_ context.Context, _ protocol.PartitionID, options client.StreamOptions, visit func(*protocol.CertifiedBatch) error) error {
+func (n *fakeNetwork) streamBatches(_ context.Context, _ protocol.PartitionID, options client.StreamOptions, visit func(*certifiedBatch) error) error {
 	if uint64(options.After)+1 < n.firstBatch {
 		return client.ErrPruned
 	}
@@ -100,7 +101,11 @@ func (n *fakeNetwork) StreamBatches(_ context.Context, _ protocol.PartitionID, o
 		if apiconv.ParseBatchRanges(n.missingRanges).Contains(batch.Certificate.Header.Height) {
 			return errors.New("this archive lacks the batch")
 		}
-		if err := visit(batch); err != nil {
+		streamed := &certifiedBatch{header: &batch.Certificate.Header, channelBatch: batch}
+		if streamed.header.HasVersion(protocol.Version4) {
+			streamed.channelBatch, streamed.streamBatch = nil, &v4.Batch{}
+		}
+		if err := visit(streamed); err != nil {
 			return err
 		}
 		if batch.Certificate.Header.Height == n.lastStreamedBatch {

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"sync"
@@ -47,10 +48,14 @@ type partition struct {
 	sentMessages [][]timedMessage
 	// consumedMessages holds the messages consumed in the current replayWindow.
 	consumedMessages []timedMessage
+	// parkedMessages holds the messages parked in the current replayWindow.
+	parkedMessages []timedMessage
 	// emittedAcks holds, after a closing, the acks emitted in the current replayWindow.
 	emittedAcks []protocol.Ack
 	// inFlight holds the unconsumed messages to this partition's chains.
 	inFlight map[messageKey]timedMessage
+	// version4 is nil while the partition has an earlier protocol version.
+	version4 *version4Model
 }
 
 // chainModel is what the replayed blocks imply about a chain.
@@ -70,6 +75,7 @@ type chainModel struct {
 	unpaid               *unpaidModel
 	// idleChannels is in recipient order. An entry is outdated while partition.outgoing has its channel.
 	idleChannels []idleChannel
+	row          rowModel
 }
 
 // idleChannel is an outgoing channel whose messages are all acknowledged.
@@ -103,14 +109,23 @@ func getMessageKey(message *protocol.Message) messageKey {
 	return messageKey{channel{message.Sender, message.Recipient}, message.Sequence}
 }
 
-// timedMessage is a message and the timestamp of the batch that sent or consumed it.
+// timedMessage is a message and the timestamp of the batch that sent, parked or consumed it.
 type timedMessage struct {
 	*protocol.Message
 	timestamp protocol.Timestamp
+	// senderHeight is that of the block that sent the message, from protocol version 4 on.
+	senderHeight protocol.BlockHeight
+}
+
+// detach returns a copy of m that does not retain its batch.
+func (m timedMessage) detach() timedMessage {
+	m.Message = new(*m.Message)
+	m.Data = bytes.Clone(m.Data)
+	return m
 }
 
 func newPartition(a *auditor, id protocol.PartitionID) *partition {
-	return &partition{
+	p := &partition{
 		auditor: a, id: id,
 		observations:        map[protocol.ChainID]*observation{},
 		observationsByBatch: map[protocol.BatchHeight][]*observation{},
@@ -124,6 +139,10 @@ func newPartition(a *auditor, id protocol.PartitionID) *partition {
 		sentMessages:        make([][]timedMessage, a.genesis.PartitionCount),
 		inFlight:            map[messageKey]timedMessage{},
 	}
+	if a.genesis.Committee.HasVersion(protocol.Version4) {
+		p.version4 = newVersion4Model(p)
+	}
+	return p
 }
 
 func (a *auditor) getPartition(chain protocol.ChainID) *partition {

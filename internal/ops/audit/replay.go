@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -70,6 +69,9 @@ func (a *auditor) replayBatches(ctx context.Context) error {
 			p.checkClientResults()
 		}
 		p.checkPrematureAcks()
+		if p.version4 != nil {
+			p.version4.checkManifest()
+		}
 		if len(p.outageVotes) > 0 && (!a.hasFullModel || a.closing != nil) {
 			a.addLimitation(CheckFailStop, StatusPartial, "votes for batches outside the replay were not checked")
 		}
@@ -95,7 +97,7 @@ func (a *auditor) replayUntil(limit protocol.Timestamp, isClosing bool) error {
 				return fmt.Errorf("partition %d: %w", p.id, err)
 			}
 			if batch != nil {
-				windowStart = min(windowStart, batch.Certificate.Header.Timestamp)
+				windowStart = min(windowStart, batch.header.Timestamp)
 			}
 		}
 		if windowStart > limit {
@@ -107,6 +109,9 @@ func (a *auditor) replayUntil(limit protocol.Timestamp, isClosing bool) error {
 		}
 		_ = a.forEachPartition(func(p *partition) error {
 			p.matchMessages()
+			if p.version4 != nil {
+				p.version4.checkAcks()
+			}
 			return nil
 		})
 		if err := a.recordProgress(windowEnd, isClosing); err != nil {
@@ -133,15 +138,14 @@ func (p *partition) matchMessages() {
 			p.inFlight[getMessageKey(sent.Message)] = sent
 		}
 	}
-	for _, consumed := range p.consumedMessages {
-		key := getMessageKey(consumed.Message)
-		switch sent, found := p.inFlight[key]; {
-		case !found && !p.hasFullModel: // It was acknowledged before its outbox was listed.
-		case !found || sent.timestamp > consumed.timestamp:
-			p.addViolation(CheckExactlyOnce, "chain %d consumed message %d from chain %d, which was not in flight", key.recipient, key.sequence, key.sender)
-		case !sent.Equal(consumed.Message):
-			p.addViolation(CheckExactlyOnce, "chain %d consumed %+v, but chain %d sent %+v", key.recipient, *consumed.Message, key.sender, *sent.Message)
+	for _, parked := range p.parkedMessages {
+		if !p.matchMessage(parked, "parked") {
+			p.inFlight[getMessageKey(parked.Message)] = parked.detach()
 		}
+	}
+	for _, consumed := range p.consumedMessages {
+		p.matchMessage(consumed, "consumed")
+		key := getMessageKey(consumed.Message)
 		delete(p.inFlight, key)
 		if p.closing != nil && p.inFlight[messageKey{key.channel, key.sequence - 1}].Message != nil {
 			p.addViolation(CheckOrder, "chain %d consumed message %d from chain %d before message %d", key.recipient, key.sequence, key.sender, key.sequence-1)
@@ -152,18 +156,32 @@ func (p *partition) matchMessages() {
 			p.addViolation(CheckOutboxes, "chain %d acknowledged message %d from chain %d, which it has not consumed", ack.Recipient, ack.Sequence, ack.Sender)
 		}
 	}
-	p.consumedMessages, p.emittedAcks = nil, p.emittedAcks[:0]
+	p.consumedMessages, p.parkedMessages = nil, nil
+	p.emittedAcks = p.emittedAcks[:0]
 	// A message that stays in flight must not retain its batch.
 	for _, origin := range p.partitions {
 		for _, sent := range origin.sentMessages[p.id] {
 			if key := getMessageKey(sent.Message); p.inFlight[key].Message != nil {
-				sent.Message = new(*sent.Message)
-				sent.Data = bytes.Clone(sent.Data)
-				p.inFlight[key] = sent
+				p.inFlight[key] = sent.detach()
 			}
 		}
 		origin.sentMessages[p.id] = nil
 	}
+}
+
+// matchMessage compares a message that has arrived with the one in flight, and reports whether there is one.
+func (p *partition) matchMessage(arrived timedMessage, verb string) (found bool) {
+	key := getMessageKey(arrived.Message)
+	sent, found := p.inFlight[key]
+	switch {
+	case !found && !p.hasFullModel: // It was acknowledged before its outbox was listed.
+	case !found || sent.timestamp > arrived.timestamp:
+		p.addViolation(CheckExactlyOnce, "chain %d %s message %d from chain %d, which was not in flight", key.recipient, verb, key.sequence, key.sender)
+	case !sent.Equal(arrived.Message) || sent.senderHeight != arrived.senderHeight:
+		p.addViolation(CheckExactlyOnce, "chain %d %s %+v of block %d, but chain %d sent %+v in block %d",
+			key.recipient, verb, *arrived.Message, arrived.senderHeight, key.sender, *sent.Message, sent.senderHeight)
+	}
+	return found
 }
 
 // captureLedger returns the current model. Its balances lack the start balances,
@@ -185,7 +203,10 @@ func (a *auditor) captureLedger(timestamp protocol.Timestamp) *Ledger {
 			}
 			payment := Payment{
 				ID: message.OperationID, Payer: message.Payer, Sender: message.Sender, Recipient: message.Recipient, FinalRecipient: message.Recipient,
-				Sequence: message.Sequence, Amount: message.Amount, Refund: message.Kind == protocol.MessageRefund, SentAt: message.timestamp.Time(),
+				Sequence: message.Sequence, Amount: message.Amount, Refund: message.Kind == protocol.MessageRefund,
+			}
+			if message.timestamp != 0 {
+				payment.SentAt = message.timestamp.Time()
 			}
 			if message.HasFinalRecipient && !payment.Refund {
 				payment.FinalRecipient = message.FinalRecipient

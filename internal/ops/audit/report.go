@@ -119,7 +119,8 @@ type Payment struct {
 	Sequence       protocol.Sequence `json:"sequence,string"`
 	Amount         protocol.Amount   `json:"amount,string"`
 	Refund         bool              `json:"refund"`
-	SentAt         time.Time         `json:"sent_at"`
+	// SentAt is zero if an audit from state has only found the payment in a stream or an inbox.
+	SentAt time.Time `json:"sent_at,omitzero"`
 }
 
 // Err returns nil if the audit passed, and otherwise an error that lists the violations.

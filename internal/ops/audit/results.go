@@ -45,8 +45,9 @@ func (r *clientResult) findApplied() *clientResult {
 }
 
 // compareClientResults checks what clients were told about an operation in block.
-func (p *partition) compareClientResults(key operationKey, header *protocol.Header, block *protocol.Block, executed *protocol.ExecutedOperation) {
-	legs, matchCount, rejectedCount := executed.Operation.Legs, 0, 0
+func (p *partition) compareClientResults(block blockID, operation *protocol.Operation, certified protocol.Result) {
+	key, legs := operationKey{block.chain, operation.ID}, operation.Legs
+	matchCount, rejectedCount := 0, 0
 	for result := p.clientResults[key]; result != nil; result = result.previous {
 		if len(legs) != 1 || legs[0].Recipient != result.recipient || legs[0].FirstHop() != result.firstHop || legs[0].Amount != result.amount {
 			continue
@@ -58,31 +59,31 @@ func (p *partition) compareClientResults(key operationKey, header *protocol.Head
 		case statusRejected:
 			rejectedCount++
 		case statusExpired, statusConflict:
-			p.addViolation(CheckClientResults, "payment %s of chain %d was reported as %s, but block %d executed it", key.id, key.chain, result.status, block.Height)
+			p.addViolation(CheckClientResults, "payment %s of chain %d was reported as %s, but block %d executed it", key.id, key.chain, result.status, block.height)
 		default:
-			if (result.status == statusDeclined) == (executed.Result == protocol.ResultApplied) ||
-				result.blockHeight != 0 && result.blockHeight != block.Height || result.batchHeight != 0 && result.batchHeight != header.Height {
+			if (result.status == statusDeclined) == (certified == protocol.ResultApplied) ||
+				result.blockHeight != 0 && result.blockHeight != block.height || result.batchHeight != 0 && result.batchHeight != p.header.Height {
 				p.addViolation(CheckClientResults, "payment %s of chain %d was reported as %s in block %d of batch %d, but has result %s in block %d of batch %d",
-					key.id, key.chain, result.status, result.blockHeight, result.batchHeight, executed.Result, block.Height, header.Height)
+					key.id, key.chain, result.status, result.blockHeight, result.batchHeight, certified, block.height, p.header.Height)
 			}
 		}
 	}
 	if matchCount > 0 && rejectedCount == matchCount {
-		p.addViolation(CheckClientResults, "payment %s of chain %d was reported as not applied, but block %d executed it", key.id, key.chain, block.Height)
+		p.addViolation(CheckClientResults, "payment %s of chain %d was reported as not applied, but block %d executed it", key.id, key.chain, block.height)
 	}
 }
 
 // recordSettlement checks what clients were told about a credit that block kept or refunded.
-func (p *partition) recordSettlement(credit *protocol.Message, block *protocol.Block, status resultStatus) {
+func (p *partition) recordSettlement(credit *protocol.Message, block blockID, status resultStatus) {
 	for result := p.getPartition(credit.Payer).clientResults[operationKey{credit.Payer, credit.OperationID}]; result != nil; result = result.previous {
 		if result.status < statusCredited {
 			continue
 		}
 		result.settled = true
-		if result.status != status || status == statusCredited && (result.creditBlockHeight != 0 && result.creditBlockHeight != block.Height ||
+		if result.status != status || status == statusCredited && (result.creditBlockHeight != 0 && result.creditBlockHeight != block.height ||
 			result.creditBatchHeight != 0 && result.creditBatchHeight < p.header.Height) {
 			p.addViolation(CheckClientResults, "payment %s of chain %d was reported as %s in block %d by batch %d, but chain %d %s it in block %d of batch %d",
-				credit.OperationID, credit.Payer, result.status, result.creditBlockHeight, result.creditBatchHeight, block.Chain, status, block.Height, p.header.Height)
+				credit.OperationID, credit.Payer, result.status, result.creditBlockHeight, result.creditBatchHeight, block.chain, status, block.height, p.header.Height)
 		}
 	}
 }
@@ -139,7 +140,7 @@ func (a *auditor) checkExpectedBalances(ledger *Ledger) {
 		return
 	}
 	if !a.hasFullModel {
-		a.addLimitation(CheckClientResults, StatusPartial, "payments were compared with channel counters and balances, not with their blocks")
+		a.addLimitation(CheckClientResults, StatusPartial, "payments were compared with message counts and balances, not with their blocks")
 	}
 	if a.accounts == nil {
 		a.addLimitation(CheckClientResults, StatusPartial, "balances were not compared, because the genesis accounts file is missing")

@@ -13,10 +13,13 @@ import (
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
-func (a *auditor) startFromGenesis(ctx context.Context) (err error) {
+func (a *auditor) startFromGenesis(ctx context.Context) error {
 	if a.accounts == nil {
 		a.addLimitation(CheckConservation, StatusPartial, "without the genesis accounts file, only the total of the opening balances was checked")
-	} else if a.pastChannels, err = genesis.LoadPastChannels(a.accounts); err != nil {
+		if a.genesis.Committee.HasVersion(protocol.Version4) {
+			a.addLimitation(CheckLedgerRules, StatusPartial, "without the genesis accounts file, results, actions and chains' state hashes were not recomputed")
+		}
+	} else if err := a.loadGenesisState(); err != nil {
 		return err
 	}
 	return a.forEachPartition(func(p *partition) error {
@@ -25,6 +28,24 @@ func (a *auditor) startFromGenesis(ctx context.Context) (err error) {
 		}
 		return p.listAllChains(ctx, func(protocol.ChainID, chainState) {})
 	})
+}
+
+// loadGenesisState gives the model what the accounts define beside their balances.
+func (a *auditor) loadGenesisState() (err error) {
+	if !a.genesis.Committee.HasVersion(protocol.Version4) {
+		a.pastChannels, err = genesis.LoadPastChannels(a.accounts)
+		return err
+	}
+	for account, err := range a.accounts {
+		if err != nil {
+			return err
+		}
+		a.getPartition(account.ID).version4.addGenesisAccount(&account)
+	}
+	for _, p := range a.partitions {
+		p.version4.hasAccounts = true
+	}
+	return nil
 }
 
 // startFromClosing lists the chains that the replay from the loaded closing must arrive at.
@@ -39,7 +60,7 @@ func (a *auditor) startFromClosing(ctx context.Context) error {
 // counters and the batches between the cuts together give every message in flight.
 func (a *auditor) startFromState(ctx context.Context) error {
 	for _, check := range []Check{CheckExactlyOnce, CheckOrder, CheckOutboxes} {
-		a.addLimitation(check, StatusPartial, "batches before the audit were not replayed; checked from state, channel counters and new batches")
+		a.addLimitation(check, StatusPartial, "batches before the audit were not replayed; checked from state, message counters and new batches")
 	}
 	timestamp := a.findLatestTimestamp()
 	err := a.forEachPartition(func(p *partition) error {
@@ -47,10 +68,13 @@ func (a *auditor) startFromState(ctx context.Context) error {
 		p.startFeed(ctx, client.StreamOptions{After: protocol.BatchHeight(p.hosts[0].status.BatchHeight), Follow: true}, tailBatchCount)
 		p.start, _ = p.waitForCut(ctx, timestamp)
 		p.listedHeight = p.start.height
+		if p.version4 != nil {
+			p.version4.state = nil
+		}
 		var senders []protocol.ChainID
 		err := p.listAllChains(ctx, func(id protocol.ChainID, state chainState) {
 			*p.getChain(id) = chainModel{startHeight: state.height, height: state.height, startBalance: state.balance, hasStartBalance: true}
-			if state.outboxSize > 0 {
+			if state.outboxSize > 0 && p.version4 == nil {
 				senders = append(senders, id)
 			}
 		})
@@ -61,6 +85,9 @@ func (a *auditor) startFromState(ctx context.Context) error {
 	})
 	if err != nil {
 		return err
+	}
+	if a.genesis.Committee.HasVersion(protocol.Version4) {
+		return a.listQueues(ctx)
 	}
 	return a.checkChannels(ctx)
 }
@@ -96,7 +123,7 @@ func (p *partition) listOutbox(ctx context.Context, sender protocol.ChainID) err
 			if timestamp := protocol.Timestamp(entry.TimestampMs); p.start.containsBatch(protocol.BatchHeight(entry.BatchHeight), timestamp) {
 				destination := p.getPartition(message.Recipient)
 				destination.mutex.Lock()
-				destination.inFlight[getMessageKey(message)] = timedMessage{message, timestamp}
+				destination.inFlight[getMessageKey(message)] = timedMessage{Message: message, timestamp: timestamp}
 				destination.mutex.Unlock()
 			}
 			next.recipient, next.sequence = message.Recipient, message.Sequence+1

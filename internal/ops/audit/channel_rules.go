@@ -2,26 +2,19 @@ package audit
 
 import "github.com/corvane-pay/cairn/internal/protocol"
 
-// applyBatch checks batch against the ledger rules and applies it to the model.
-func (p *partition) applyBatch(batch *protocol.CertifiedBatch) {
-	header := &batch.Certificate.Header
-	if parent := p.header; parent != nil && (header.Parent != parent.ComputeHash() || header.Timestamp < parent.Timestamp) {
-		p.addViolation(CheckOrder, "batch %d of partition %d does not follow the certified batch %d", header.Height, p.id, parent.Height)
+// This file holds the rules of protocol versions 1 to 3, in which each pair of chains has a channel.
+
+func (p *partition) applyChannelBatch(batch *protocol.CertifiedBatch) {
+	if p.header.HasVersion(protocol.Version2) {
+		p.checkPaymentsRoot(batch.Body.ComputePaymentsRoot(p.header.Nonce))
 	}
-	p.header = header
-	p.checkOutageVotes(batch)
-	if p.start.containsBatch(header.Height, header.Timestamp) {
-		return
-	}
-	p.counts.Batches++
-	p.checkVersionRules(batch)
 	if p.hasFullModel {
 		for _, ack := range batch.Body.IncomingAcks {
 			p.applyIncomingAck(ack)
 		}
 	}
 	for index := range batch.Body.BlockCount() {
-		p.applyBlock(header, batch.Body.GetBlock(index), batch.Summary.BlockHashes[index])
+		p.applyChannelBlock(batch.Body.GetBlock(index), batch.Summary.BlockHashes[index])
 	}
 	for _, ack := range batch.Body.EmittedAcks {
 		if p.closing != nil {
@@ -30,7 +23,18 @@ func (p *partition) applyBatch(batch *protocol.CertifiedBatch) {
 			p.addViolation(CheckOutboxes, "chain %d acknowledged message %d from chain %d, but consumed only %d", ack.Recipient, ack.Sequence, ack.Sender, received)
 		}
 	}
-	p.compareWithReplay(header.Height)
+}
+
+// closeChannels precedes the partition's first batch of version 4, into which no message may cross.
+func (p *partition) closeChannels() {
+	for id, chain := range p.chains {
+		if chain.outboxSize > 0 && p.hasFullModel {
+			p.addViolation(CheckOutboxes, "chain %d has %d unacknowledged messages at the change to protocol version 4", id, chain.outboxSize)
+		}
+		chain.outboxSize, chain.idleChannels = 0, nil
+	}
+	clear(p.outgoing)
+	clear(p.received)
 }
 
 func (p *partition) applyIncomingAck(ack protocol.Ack) {
@@ -53,42 +57,30 @@ func (p *partition) applyIncomingAck(ack protocol.Ack) {
 
 // checkPrematureAcks reports messages that no outbox will deliver.
 func (p *partition) checkPrematureAcks() {
+	if p.version4 != nil {
+		return // checkAcks has compared each ack with the destination.
+	}
 	for key := range p.inFlight {
-		if counters, known := p.getPartition(key.sender).getOutgoing(key.channel); known && key.sequence <= counters.acknowledged || !known && p.closing != nil {
+		origin := p.getPartition(key.sender)
+		if origin.version4 != nil {
+			continue
+		}
+		if counters, known := origin.getOutgoing(key.channel); known && key.sequence <= counters.acknowledged || !known && p.closing != nil {
 			p.addViolation(CheckOutboxes, "message %d from chain %d left the outbox before chain %d consumed it", key.sequence, key.sender, key.recipient)
 		}
 	}
 }
 
-func (p *partition) applyBlock(header *protocol.Header, block *protocol.Block, hash protocol.Hash) {
-	change := p.applyConsumed(header, block) - p.applyOutgoing(header, block)
+func (p *partition) applyChannelBlock(block *protocol.Block, hash protocol.Hash) {
+	id, change := blockID{block.Chain, block.Height}, p.applyConsumed(block)-p.applyOutgoing(block)
 	for index := range block.Operations {
-		p.applyOperation(header, block, &block.Operations[index])
+		p.applyOperation(id, &block.Operations[index].Operation, block.Operations[index].Result)
 	}
 	p.checkCauses(block)
-
-	chain := p.getChain(block.Chain)
-	if !p.hasFullModel && block.Height <= chain.startHeight {
-		return // The listed balance includes this block.
-	}
-	if block.Height != chain.height+1 || chain.blockHash != (protocol.Hash{}) && block.Previous != chain.blockHash {
-		p.addViolation(CheckOrder, "block %d of chain %d in batch %d does not follow the certified block %d", block.Height, block.Chain, header.Height, chain.height)
-	}
-	if chain.height == chain.startHeight {
-		chain.firstBatchHeight = header.Height
-	}
-	chain.height, chain.blockHash, chain.stateHash = block.Height, hash, block.StateHash
-	chain.balanceChange += change
-	if chain.hasStartBalance && chain.startBalance+chain.balanceChange > p.genesis.Supply {
-		p.addViolation(CheckConservation, "block %d of chain %d leaves a balance below 0 or above the supply", block.Height, block.Chain)
-	}
+	p.appendBlock(p.getChain(block.Chain), id, blockEffect{block.Previous, hash, block.StateHash, change})
 }
 
-func carriesMoney(message *protocol.Message) bool {
-	return message.Kind == protocol.MessageCredit || message.Kind == protocol.MessageRefund
-}
-
-func (p *partition) applyConsumed(header *protocol.Header, block *protocol.Block) (total protocol.Amount) {
+func (p *partition) applyConsumed(block *protocol.Block) (total protocol.Amount) {
 	for index := range block.Consumed {
 		message := &block.Consumed[index]
 		key := channel{message.Sender, block.Chain}
@@ -104,16 +96,12 @@ func (p *partition) applyConsumed(header *protocol.Header, block *protocol.Block
 		if p.closing == nil {
 			p.received[key] = message.Sequence
 		}
-		p.consumedMessages = append(p.consumedMessages, timedMessage{message, header.Timestamp})
-		p.counts.ConsumedMessages++
-		if carriesMoney(message) {
-			total += message.Amount
-		}
+		total += p.recordConsumed(message, 0)
 	}
 	return total
 }
 
-func (p *partition) applyOutgoing(header *protocol.Header, block *protocol.Block) (total protocol.Amount) {
+func (p *partition) applyOutgoing(block *protocol.Block) (total protocol.Amount) {
 	for index := range block.Outgoing {
 		message := &block.Outgoing[index]
 		key := channel{block.Chain, message.Recipient}
@@ -126,26 +114,10 @@ func (p *partition) applyOutgoing(header *protocol.Header, block *protocol.Block
 				block.Height, block.Chain, message.Sequence, message.Sender, message.Recipient, counters.sent+1)
 		}
 		p.outgoing[key] = outgoingCounters{message.Sequence, counters.acknowledged}
-		destination := p.genesis.PartitionOf(message.Recipient)
-		p.sentMessages[destination] = append(p.sentMessages[destination], timedMessage{message, header.Timestamp})
-		if carriesMoney(message) {
-			total += message.Amount
-		}
+		total += p.recordSent(message, 0)
 	}
 	p.getChain(block.Chain).outboxSize += uint64(len(block.Outgoing))
 	return total
-}
-
-func (p *partition) applyOperation(header *protocol.Header, block *protocol.Block, executed *protocol.ExecutedOperation) {
-	p.counts.Operations++
-	key := operationKey{block.Chain, executed.Operation.ID}
-	if !p.executed.addOperation(key, header.Timestamp, &p.genesis.Parameters) {
-		p.addViolation(CheckExactlyOnce, "chain %d executed operation %s again in block %d", key.chain, key.id, block.Height)
-	}
-	if age := header.Timestamp.Sub(key.id.Timestamp()); age.Abs() > p.genesis.OperationTTL {
-		p.addViolation(CheckExactlyOnce, "block %d of chain %d executed operation %s at age %s, outside its time to live", block.Height, key.chain, key.id, age)
-	}
-	p.compareClientResults(key, header, block, executed)
 }
 
 // checkCauses checks that the money leaving block is exactly, and in order, the credits
@@ -174,9 +146,9 @@ func (p *partition) checkCauses(block *protocol.Block) {
 		switch credit := &block.Consumed[index]; {
 		case credit.Kind != protocol.MessageCredit:
 		case takeMessage(credit, protocol.MessageRefund, credit.Payer) != nil:
-			p.recordSettlement(credit, block, statusRefunded)
+			p.recordSettlement(credit, blockID{block.Chain, block.Height}, statusRefunded)
 		case !credit.HasFinalRecipient:
-			p.recordSettlement(credit, block, statusCredited)
+			p.recordSettlement(credit, blockID{block.Chain, block.Height}, statusCredited)
 		case takeMessage(credit, protocol.MessageCredit, credit.FinalRecipient) == nil:
 			p.addViolation(CheckExactlyOnce, "block %d of relay %d did not forward payment %s in order", block.Height, block.Chain, credit.OperationID)
 		}
