@@ -88,7 +88,7 @@ func Run(ctx context.Context, directory *netdir.Directory, options Options) (*Re
 	if _, err := os.Stat(accountsPath); !errors.Is(err, os.ErrNotExist) {
 		accounts = genesis.IterateFile(accountsPath)
 	}
-	return auditSource(ctx, clientSource{connection}, accounts, options)
+	return auditSource(ctx, connection, accounts, options)
 }
 
 // source is the part of client.Client that an audit uses.
@@ -96,17 +96,7 @@ type source interface {
 	Genesis() *protocol.Genesis
 	ListNodes() []client.Node
 	ConnectNode(client.Node) service
-	streamBatches(context.Context, protocol.PartitionID, client.StreamOptions, func(*certifiedBatch) error) error
-}
-
-type clientSource struct{ *client.Client }
-
-func (s clientSource) streamBatches(
-	ctx context.Context, id protocol.PartitionID, options client.StreamOptions, visit func(*certifiedBatch) error,
-) error {
-	return s.StreamBatches(ctx, id, options, func(batch *client.CertifiedBatch) error {
-		return visit(&certifiedBatch{header: &batch.Certificate.Header, channelBatch: batch})
-	})
+	StreamBatches(context.Context, protocol.PartitionID, client.StreamOptions, func(*protocol.CertifiedBatch) error) error
 }
 
 // auditor holds the state of one audit.

@@ -1,60 +1,35 @@
 package audit
 
 import (
-	"slices"
-
 	"github.com/corvane-pay/cairn/internal/protocol"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 )
 
 // This file holds the checks of batches, blocks and operations that all protocol versions share.
 
-// certifiedBatch is a verified batch. Its header's version says which of the two bodies it has.
-type certifiedBatch struct {
-	header *protocol.Header
-	// channelBatch is that of versions 1 to 3.
-	channelBatch *protocol.CertifiedBatch
-	streamBatch  *v4.Batch
-}
-
-// involvesChain reports whether b has a block of chain or an ack that it emitted.
-func (b *certifiedBatch) involvesChain(chain protocol.ChainID) bool {
-	if b.streamBatch != nil {
-		_, found := b.streamBatch.FindBlock(chain)
-		return found
-	}
-	body := b.channelBatch.Body
-	for index := range body.BlockCount() {
-		if body.GetBlock(index).Chain == chain {
-			return true
-		}
-	}
-	return slices.ContainsFunc(body.EmittedAcks, func(ack protocol.Ack) bool { return ack.Recipient == chain })
-}
-
 // applyBatch checks batch against the ledger rules and applies it to the model.
-func (p *partition) applyBatch(batch *certifiedBatch) {
-	header := batch.header
+func (p *partition) applyBatch(batch *protocol.CertifiedBatch) {
+	header, original := &batch.Certificate.Header, v4.FindOriginal(batch.Body)
 	if parent := p.header; parent != nil && (header.Parent != parent.ComputeHash() || header.Timestamp < parent.Timestamp) {
 		p.addViolation(CheckOrder, "batch %d of partition %d does not follow the certified batch %d", header.Height, p.id, parent.Height)
 	}
 	p.header = header
 	p.checkOutageVotes(batch)
-	if batch.streamBatch != nil && p.version4 != nil {
+	if original != nil && p.version4 != nil {
 		p.version4.compareListedRoots()
 	}
 	if p.start.containsBatch(header.Height, header.Timestamp) {
 		return
 	}
 	p.counts.Batches++
-	if batch.streamBatch == nil {
-		p.applyChannelBatch(batch.channelBatch)
+	if original == nil {
+		p.applyChannelBatch(batch)
 	} else {
 		if p.version4 == nil {
 			p.closeChannels()
 			p.version4 = newVersion4Model(p)
 		}
-		p.version4.applyBatch(batch.streamBatch)
+		p.version4.applyBatch(original)
 	}
 	p.compareWithReplay(header.Height)
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/ledger/genesis"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -93,7 +92,7 @@ func (n *fakeNetwork) ListNodes() (nodes []client.Node) {
 
 func (n *fakeNetwork) ConnectNode(described client.Node) service { return n.nodes[described.Key[0]] }
 
-func (n *fakeNetwork) streamBatches(_ context.Context, _ protocol.PartitionID, options client.StreamOptions, visit func(*certifiedBatch) error) error {
+func (n *fakeNetwork) StreamBatches(_ context.Context, _ protocol.PartitionID, options client.StreamOptions, visit func(*protocol.CertifiedBatch) error) error {
 	if uint64(options.After)+1 < n.firstBatch {
 		return client.ErrPruned
 	}
@@ -101,11 +100,7 @@ func (n *fakeNetwork) streamBatches(_ context.Context, _ protocol.PartitionID, o
 		if apiconv.ParseBatchRanges(n.missingRanges).Contains(batch.Certificate.Header.Height) {
 			return errors.New("this archive lacks the batch")
 		}
-		streamed := &certifiedBatch{header: &batch.Certificate.Header, channelBatch: batch}
-		if streamed.header.HasVersion(protocol.Version4) {
-			streamed.channelBatch, streamed.streamBatch = nil, &v4.Batch{}
-		}
-		if err := visit(streamed); err != nil {
+		if err := visit(batch); err != nil {
 			return err
 		}
 		if batch.Certificate.Header.Height == n.lastStreamedBatch {

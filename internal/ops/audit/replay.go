@@ -97,7 +97,7 @@ func (a *auditor) replayUntil(limit protocol.Timestamp, isClosing bool) error {
 				return fmt.Errorf("partition %d: %w", p.id, err)
 			}
 			if batch != nil {
-				windowStart = min(windowStart, batch.header.Timestamp)
+				windowStart = min(windowStart, batch.Certificate.Header.Timestamp)
 			}
 		}
 		if windowStart > limit {

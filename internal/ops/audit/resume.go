@@ -115,7 +115,7 @@ func (p *partition) checkClosingIsContinued() error {
 		return nil
 	}
 	next, err := p.feed.peekBatch(cut{math.MaxInt64, p.end.height})
-	if next != nil && next.header.Parent != p.header.ComputeHash() {
+	if next != nil && next.Certificate.Header.Parent != p.header.ComputeHash() {
 		p.addViolation(CheckOrder, "batch %d of partition %d in closing %s is not on the network's history; if a disaster recovery has discarded it, delete that file",
 			p.header.Height, p.id, p.closing.path)
 	}

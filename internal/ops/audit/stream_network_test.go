@@ -32,7 +32,6 @@ const queuePageMessages = 3
 // streamNetwork is a network of protocol version 4 whose batches the node's executor builds, one per partition in each round.
 // It serves them as a source with one node.
 type streamNetwork struct {
-	service
 	t          *testing.T
 	genesis    *protocol.Genesis
 	accounts   []genesis.Account
@@ -58,7 +57,7 @@ type streamPartition struct {
 	trees   []accumulator.Tree
 	pending []executor.Request
 	// batches and listings start at height 1.
-	batches   []*certifiedBatch
+	batches   []*protocol.CertifiedBatch
 	listings  []listing
 	callCount chan int
 }
@@ -197,7 +196,8 @@ func (n *streamNetwork) certifyBatch(p *streamPartition, input *executor.Input) 
 	require.NoError(n.t, p.Commit(&execution, new(*header), p))
 	batch := &v4.Batch{}
 	require.NoError(n.t, batch.Decode(&n.genesis.Parameters, header.Partition, execution.Batch.Encoded))
-	p.batches = append(p.batches, &certifiedBatch{header: header, streamBatch: batch})
+	body, summary := batch.Expand(&n.genesis.Parameters)
+	p.batches = append(p.batches, &protocol.CertifiedBatch{Certificate: &protocol.Certificate{Header: *header}, Body: body, Summary: summary})
 	for _, message := range batch.AppendOutgoing(nil, &n.genesis.Parameters) {
 		p.trees[n.genesis.PartitionOf(message.Recipient)].AppendLeaves([]v4.Hash{merkle.ComputeHash(message.AppendLeafPreimage(nil))})
 	}
@@ -240,10 +240,10 @@ func (n *streamNetwork) Genesis() *protocol.Genesis { return n.genesis }
 func (n *streamNetwork) ListNodes() []client.Node {
 	return []client.Node{{Name: "validator-0", Address: "validator-0"}}
 }
-func (n *streamNetwork) ConnectNode(client.Node) service { return n }
+func (n *streamNetwork) ConnectNode(client.Node) service { return streamNode{network: n} }
 
-func (n *streamNetwork) streamBatches(
-	_ context.Context, id protocol.PartitionID, options client.StreamOptions, visit func(*certifiedBatch) error,
+func (n *streamNetwork) StreamBatches(
+	_ context.Context, id protocol.PartitionID, options client.StreamOptions, visit func(*protocol.CertifiedBatch) error,
 ) error {
 	for _, batch := range n.partitions[id].batches[options.After:] {
 		if err := visit(batch); err != nil {
@@ -256,10 +256,17 @@ func (n *streamNetwork) streamBatches(
 func (n *streamNetwork) getLastHeight() int { return len(n.partitions[0].batches) }
 
 func (n *streamNetwork) buildPosition(height int) *cairnv1.Position {
-	return &cairnv1.Position{BatchHeight: uint64(height), TimestampMs: int64(n.partitions[0].batches[height-1].header.Timestamp)}
+	return &cairnv1.Position{BatchHeight: uint64(height), TimestampMs: int64(n.getHeader(height).Timestamp)}
 }
 
-func (n *streamNetwork) GetStatus(context.Context, *cairnv1.GetStatusRequest) (*cairnv1.GetStatusResponse, error) {
+// streamNode is the node of a streamNetwork.
+type streamNode struct {
+	service
+	network *streamNetwork
+}
+
+func (s streamNode) GetStatus(context.Context, *cairnv1.GetStatusRequest) (*cairnv1.GetStatusResponse, error) {
+	n := s.network
 	status, position := &cairnv1.NodeStatus{NetworkId: n.genesis.Network().ID.String()}, n.buildPosition(n.statusHeight)
 	for id := range n.partitions {
 		status.Partitions = append(status.Partitions,
@@ -268,7 +275,8 @@ func (n *streamNetwork) GetStatus(context.Context, *cairnv1.GetStatusRequest) (*
 	return &cairnv1.GetStatusResponse{Status: status}, nil
 }
 
-func (n *streamNetwork) GetPosition(context.Context, *cairnv1.GetPositionRequest) (*cairnv1.GetPositionResponse, error) {
+func (s streamNode) GetPosition(context.Context, *cairnv1.GetPositionRequest) (*cairnv1.GetPositionResponse, error) {
+	n := s.network
 	return &cairnv1.GetPositionResponse{Position: n.buildPosition(n.getLastHeight())}, nil
 }
 
@@ -281,7 +289,8 @@ func (n *streamNetwork) takeListing(id uint32) (listing, *cairnv1.Position) {
 	return p.listings[height-1], n.buildPosition(height)
 }
 
-func (n *streamNetwork) ListChains(_ context.Context, request *cairnv1.ListChainsRequest) (*cairnv1.ListChainsResponse, error) {
+func (s streamNode) ListChains(_ context.Context, request *cairnv1.ListChainsRequest) (*cairnv1.ListChainsResponse, error) {
+	n := s.network
 	recorded, position := n.takeListing(request.Partition)
 	for _, chain := range recorded.chains {
 		if n.alterChain != nil {
@@ -292,7 +301,8 @@ func (n *streamNetwork) ListChains(_ context.Context, request *cairnv1.ListChain
 }
 
 // ListQueue has page tokens whose order is that of the messages.
-func (n *streamNetwork) ListQueue(_ context.Context, request *cairnv1.ListQueueRequest) (*cairnv1.ListQueueResponse, error) {
+func (s streamNode) ListQueue(_ context.Context, request *cairnv1.ListQueueRequest) (*cairnv1.ListQueueResponse, error) {
+	n := s.network
 	recorded, position := n.takeListing(request.Partition)
 	queue := recorded.queues[len(n.partitions)]
 	encodeToken := func(m v4.Message) string { return string(encodeInboxKey(getMessageKey(&m.Message))) }

@@ -209,19 +209,29 @@ func (p *partition) checkLockingRule() {
 
 // checkOutageVotes checks the votes for batch that were received during an outage.
 // Such a vote was signed during the outage if the batch was proposed during it.
-func (p *partition) checkOutageVotes(batch *certifiedBatch) {
-	header := batch.header
+func (p *partition) checkOutageVotes(batch *protocol.CertifiedBatch) {
+	header := &batch.Certificate.Header
 	hash, proposedAt := header.ComputeHash(), header.Timestamp.Time().UnixMicro()
 	for _, vote := range p.outageVotes[hash] {
 		switch chain := vote.outage.chain; {
 		case !p.containsPeriod(vote.outage, proposedAt, proposedAt):
 		case chain == nil:
 			p.addViolation(CheckFailStop, "%s voted for batch %d while partition %d was stopped", p.findName(vote.Voter), header.Height, p.id)
-		case batch.involvesChain(*chain) && !slices.Contains(vote.Excluded, *chain):
+		case involvesChain(batch.Body, *chain) && !slices.Contains(vote.Excluded, *chain):
 			p.addViolation(CheckFailStop, "the %s vote of %s for batch %d covers chain %d, which was %s", vote.Phase, p.findName(vote.Voter), header.Height, *chain, vote.outage.state)
 		}
 	}
 	delete(p.outageVotes, hash)
+}
+
+// involvesChain reports whether body has a block of chain or an ack that it emitted.
+func involvesChain(body *protocol.Body, chain protocol.ChainID) bool {
+	for index := range body.BlockCount() {
+		if body.GetBlock(index).Chain == chain {
+			return true
+		}
+	}
+	return slices.ContainsFunc(body.EmittedAcks, func(ack protocol.Ack) bool { return ack.Recipient == chain })
 }
 
 func (p *partition) checkOutageRead(read *loadhistory.ChainRead) {

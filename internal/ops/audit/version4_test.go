@@ -104,7 +104,7 @@ func requireChecksPassed(t *testing.T, report *Report) {
 }
 
 func (n *streamNetwork) getTimeAfter(height int) time.Time {
-	return (n.partitions[0].batches[height-1].header.Timestamp + 1).Time()
+	return (n.getHeader(height).Timestamp + 1).Time()
 }
 
 func (n *streamNetwork) saveClosing(sincePath string, height int) string {

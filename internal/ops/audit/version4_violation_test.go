@@ -52,11 +52,11 @@ func newScriptedNetwork(t *testing.T) *streamNetwork {
 }
 
 func (n *streamNetwork) getHeader(height int) *protocol.Header {
-	return n.partitions[0].batches[height-1].header
+	return &n.partitions[0].batches[height-1].Certificate.Header
 }
 
 func (n *streamNetwork) getBody(height int) *v4.Batch {
-	return n.partitions[0].batches[height-1].streamBatch
+	return v4.FindOriginal(n.partitions[0].batches[height-1].Body)
 }
 
 func (n *streamNetwork) getBlock(height int, chain protocol.ChainID) *v4.Block {
@@ -268,6 +268,7 @@ func TestChangeToVersion4NeedsEmptyOutboxes(t *testing.T) {
 			}
 		}
 		f.certifyBodies()
+		f.batches[3].Body.Original = &v4.Batch{}
 		header := &f.batches[3].Certificate.Header
 		header.ProtocolVersion, header.ReplayFrom = protocol.Version4, header.Height+1
 		header.MessagesRoot = v4.ComputeStreamsRoot(make([]v4.StreamState, 1))
