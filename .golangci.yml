@@ -52,6 +52,7 @@ linters:
             - github.com/corvane-pay/cairn/internal/protocol/merkle$
             - github.com/corvane-pay/cairn/internal/protocol$
             - github.com/corvane-pay/cairn/internal/protocol/v4$
+            - github.com/corvane-pay/cairn/internal/recovery$
           deny:
             - *other-packages
         state-machines:
@@ -154,6 +155,7 @@ linters:
             - github.com/corvane-pay/cairn/internal/ledger/v4/stream$
             - github.com/corvane-pay/cairn/internal/node/eventloop$
             - github.com/corvane-pay/cairn/internal/protocol
+            - github.com/corvane-pay/cairn/internal/recovery$
             - github.com/corvane-pay/cairn/internal/replica/sources$
             - github.com/corvane-pay/cairn/internal/ring$
           deny:

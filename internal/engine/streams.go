@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/recovery"
 )
 
 // StreamConfig connects a StreamProvider to its replica.
@@ -70,6 +71,16 @@ type Selection interface {
 	MinimumTimestamp() protocol.Timestamp
 	// EncodeEvidence returns the argument of Executor.ExecuteProposal for a proposal in round. It follows Build, outside the loop.
 	EncodeEvidence(round protocol.Round) []byte
+}
+
+// TipProvider is a StreamProvider whose headers commit to its streams, as from version 4.
+type TipProvider interface {
+	// DescribeTip returns the state after the latest batch, with neither IsFinal nor Change. consumedLengths
+	// holds, for each destination, the length of the prefix that recovery.Outgoing.Proven should have.
+	DescribeTip(consumedLengths []uint64) *recovery.Tip
+	// RejectOldHeaders makes the node use and accept no header of source with a timestamp below before,
+	// apart from the one with tipHash. It replaces the previous call for source.
+	RejectOldHeaders(source protocol.PartitionID, before protocol.Timestamp, tipHash protocol.Hash)
 }
 
 // CheckpointRequester is a StreamProvider that can prove some messages only from the checkpoints of their senders, as in versions 1 to 3.

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
 )
 
 func newPrefix(length uint64) Prefix { return Prefix{length, protocol.Hash{byte(length)}} }
@@ -17,11 +18,11 @@ func newCommittee(epoch protocol.Epoch) Committee {
 // newConsistentEvidence returns two cold partitions. The admin partition 0 has switched to epoch 2, and has sent 9 messages.
 func newConsistentEvidence() *Evidence {
 	source := &Tip{
-		Height: 50, Committee: newCommittee(2), Consumed: make([]Prefix, 2),
+		Height: 50, IsFinal: true, Committee: newCommittee(2), Consumed: make([]Prefix, 2),
 		Outgoing: []Outgoing{1: {Acknowledged: newPrefix(3), Sent: newPrefix(9), Proven: []Prefix{newPrefix(5)}}},
 		Change:   &CommitteeChange{Previous: newCommittee(1), Next: newCommittee(2), ReadinessHeights: []protocol.BatchHeight{40, 40}},
 	}
-	destination := &Tip{Height: 40, Committee: newCommittee(1), Outgoing: make([]Outgoing, 2), Consumed: []Prefix{newPrefix(5), {}}}
+	destination := &Tip{Height: 40, IsFinal: true, Committee: newCommittee(1), Outgoing: make([]Outgoing, 2), Consumed: []Prefix{newPrefix(5), {}}}
 	return &Evidence{FaultLimit: 1, ChecksCut: true, Partitions: []Partition{{Own: StateSettled, Tip: source}, {Own: StateSettled, Tip: destination}}}
 }
 
@@ -36,13 +37,18 @@ func TestCutCheckNamesThePartitionThatHasLostSomething(t *testing.T) {
 		"lost debit":          {func(_, d *Tip) { d.Consumed[0] = newPrefix(10) }, Decision{CauseInconsistentStream, 0}},
 		"lost credit":         {func(_, d *Tip) { d.Consumed[0] = newPrefix(2) }, Decision{CauseInconsistentStream, 1}},
 		"replaced messages":   {func(_, d *Tip) { d.Consumed[0].Accumulator[1] = 1 }, Decision{CauseInconsistentStream, 0}},
-		"unproven prefix":     {func(s, _ *Tip) { s.Outgoing[1].Proven = nil }, Decision{CauseMissingTip, 0}},
-		"lost change":         {func(_, d *Tip) { d.Committee = newCommittee(3) }, Decision{CauseInconsistentCommittee, 0}},
-		"replaced change":     {func(_, d *Tip) { d.Committee.Hash[1] = 1 }, Decision{CauseInconsistentCommittee, 0}},
-		"lost epoch switch":   {func(_, d *Tip) { d.Committee = newCommittee(0) }, Decision{CauseInconsistentCommittee, 1}},
-		"lost readiness":      {func(_, d *Tip) { d.Height-- }, Decision{CauseInconsistentCommittee, 1}},
-		"no admin partition":  {func(s, _ *Tip) { s.Change = nil }, Decision{CauseMissingTip, 0}},
-		"malformed tip":       {func(_, d *Tip) { d.Consumed = nil }, Decision{CauseMissingTip, 1}},
+		"unproven prefix":     {func(s, _ *Tip) { s.Outgoing[1].Proven = nil }, Decision{CauseMissingTip, 1}},
+		"gap in the source": {func(s, _ *Tip) {
+			s.Outgoing[1].Proven, s.Outgoing[1].HasGap = nil, true
+		}, Decision{Cause: CauseSettled}},
+		"short tip that may be old": {func(_, d *Tip) {
+			d.Consumed[0], d.IsFinal = newPrefix(2), false
+		}, Decision{CauseMissingTip, 1}},
+		"lost change":       {func(_, d *Tip) { d.Committee = newCommittee(3) }, Decision{CauseInconsistentCommittee, 0}},
+		"replaced change":   {func(_, d *Tip) { d.Committee.Hash[1] = 1 }, Decision{CauseInconsistentCommittee, 0}},
+		"lost epoch switch": {func(_, d *Tip) { d.Committee = newCommittee(0) }, Decision{CauseInconsistentCommittee, 1}},
+		"lost readiness":    {func(_, d *Tip) { d.Height-- }, Decision{CauseInconsistentCommittee, 1}},
+		"malformed tip":     {func(_, d *Tip) { d.Consumed = nil }, Decision{CauseMissingTip, 1}},
 		"discarded tip": {func(s, d *Tip) {
 			s.Generation++
 			d.Consumed[0] = newPrefix(10)
@@ -61,6 +67,25 @@ func TestOldTipOfARunningPartitionProvesNoLoss(t *testing.T) {
 	require.Equal(t, Decision{CauseMissingTip, 1}, Decide(evidence))
 
 	evidence.IsRunning = true
+	require.Equal(t, Continue, Decide(evidence).GetAction())
+}
+
+func TestMoreThanFMembersReplaceAMissingTipButOutweighNoContradiction(t *testing.T) {
+	evidence := newConsistentEvidence()
+	require.Equal(t, []protocol.PartitionID{0, 1}, ListCheckedPartitions(evidence))
+	own, other := &evidence.Partitions[0], &evidence.Partitions[1]
+	own.CheckedCount, other.CheckedCount = 2, 2
+
+	other.Tip.Consumed[0] = newPrefix(10)
+	require.Equal(t, Decision{CauseInconsistentStream, 0}, Decide(evidence))
+	require.Equal(t, []protocol.PartitionID{0}, ListCheckedPartitions(evidence))
+	other.Tip = nil
+	require.Equal(t, Continue, Decide(evidence).GetAction())
+	other.CheckedCount = 1
+	require.Equal(t, Decision{CauseMissingTip, 1}, Decide(evidence))
+	own.Tip, other.CheckedCount = nil, 2
+	require.Equal(t, Decision{CauseMissingTip, 0}, Decide(evidence))
+	evidence.HasCheckedCut = true
 	require.Equal(t, Continue, Decide(evidence).GetAction())
 }
 
@@ -84,4 +109,14 @@ func TestMemberBelievesItsOwnValidatorOrMoreThanFMembers(t *testing.T) {
 		evidence.Partitions[0].Members[StatePassed] = 2
 		require.Equal(t, test.expectedWarm, Decide(evidence).Cause, name)
 	}
+}
+
+func TestTipSurvivesItsEncoding(t *testing.T) {
+	tip := newConsistentEvidence().Partitions[0].Tip
+	tip.Timestamp, tip.HeaderHash, tip.Generation, tip.Outgoing[1].HasGap = 7, protocol.Hash{8}, 9, true
+
+	decoded, err := codec.Decode[Tip](codec.Encode(tip))
+
+	require.NoError(t, err)
+	require.Equal(t, tip, decoded)
 }

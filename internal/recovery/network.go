@@ -55,6 +55,8 @@ type Partition struct {
 	Members Reports
 	// Tip, which may be nil, is the end from which the partition continues.
 	Tip *Tip
+	// CheckedCount is the number of members of Evidence.Self that know the two tips to agree. It replaces a missing Tip.
+	CheckedCount int
 	// HasMismatch reports a certified header of the partition that contradicts Evidence.Self about a stream.
 	HasMismatch bool
 }
@@ -70,6 +72,8 @@ type Evidence struct {
 	Partitions []Partition
 	// ChecksCut reports that the headers commit to streams, as they do from protocol version 4.
 	ChecksCut bool
+	// HasCheckedCut reports that the member has passed that check since its start. Tips then change with every batch.
+	HasCheckedCut bool
 }
 
 // IsCold reports that at most f members of Self are known to have passed their fences.
@@ -99,7 +103,7 @@ func Decide(e *Evidence) Decision {
 		}
 	}
 	if e.ChecksCut {
-		decision = selectStricter(decision, checkCut(e))
+		decision = selectStricter(decision, checkCut(e).decide())
 	}
 	return decision
 }

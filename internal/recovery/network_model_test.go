@@ -80,7 +80,7 @@ func (w *modelWorld) isSupplyConserved() bool { return w.computeSupplyChange(w.t
 // modelRule is the rule under test. Its fields weaken it, to show that the model finds the errors that it should.
 type modelRule struct {
 	skipsCut, ignoresAccumulators, expiresWaits bool
-	// deliversLostBatches lets a running partition consume a payment of a batch that its source has lost since.
+	// deliversLostBatches lets a partition consume a payment of a lost batch also after its source has passed the cut check.
 	deliversLostBatches bool
 }
 
@@ -92,10 +92,8 @@ func (r modelRule) buildTip(w *modelWorld, id int) *Tip {
 		return Prefix{uint64(length), protocol.Hash{byte(amount)}}
 	}
 	batch, payments := w.batches[w.tips[id]], w.listPayments(w.tips[id])
-	tip := &Tip{Generation: uint64(w.generation), Outgoing: make([]Outgoing, 2), Consumed: make([]Prefix, 2)}
-	if id == 0 {
-		tip.Change = &CommitteeChange{}
-	}
+	tip := &Tip{Generation: protocol.Generation(w.generation), Outgoing: make([]Outgoing, 2), Consumed: make([]Prefix, 2)}
+	tip.IsFinal = w.phases[id] == phaseSettled
 	outgoing := &tip.Outgoing[1-id]
 	for length := range len(payments) + 1 {
 		outgoing.Proven = append(outgoing.Proven, buildPrefix(length, sumAmounts(payments[:length])))
@@ -126,12 +124,15 @@ func (r modelRule) listDecisions(w *modelWorld, self int) (decisions []Decision)
 		evidence.Partitions[self] = Partition{Own: StateSettled, Tip: tips[self]}
 		other := &evidence.Partitions[1-self]
 		other.Members.Add(StatePassed) // A faulty member always says so.
+		other.CheckedCount = 1
 		if hears.own {
 			other.Own, other.Tip = state, tips[1-self]
 		}
 		if hears.members && state != StateUnknown {
 			other.Members[state] += modelFaultLimit + 1
-			other.Tip = tips[1-self]
+		}
+		if hears.members && !hears.own && decisions[0].GetAction() == Continue && tips[1-self] != nil {
+			other.CheckedCount += modelFaultLimit + 1
 		}
 		decisions = append(decisions, Decide(&evidence))
 	}
@@ -217,9 +218,10 @@ func (r modelRule) listSuccessors(w modelWorld) (successors []modelWorld, _ erro
 			continue
 		}
 		sources := []int8{noBatch} // Delivery can be slow.
-		if r.deliversLostBatches {
+		// A member rejects the earlier headers of a cold partition before it gives that partition its tip.
+		if r.deliversLostBatches || w.phases[1-id] != phaseRunning {
 			sources = w.listBatches(1 - id)
-		} else if w.phases[1-id] >= phaseSettled {
+		} else {
 			sources = append(sources, w.tips[1-id])
 		}
 		for _, source := range sources {
@@ -272,15 +274,9 @@ func TestModelFindsTheErrorOfEachWeakerRule(t *testing.T) {
 		"no cut check":      {skipsCut: true},
 		"lengths only":      {ignoresAccumulators: true},
 		"waits that expire": {expiresWaits: true},
+		"late proofs":       {deliversLostBatches: true},
 	} {
 		_, err := rule.exploreWorlds()
 		require.Error(t, err, name)
 	}
-}
-
-// No check at a start can see a proof that arrives after it, so delivery must not accept one from before the source's cold start.
-func TestRuleAssumesThatLostBatchesAreNotDelivered(t *testing.T) {
-	t.Parallel()
-	_, err := modelRule{deliversLostBatches: true}.exploreWorlds()
-	require.ErrorContains(t, err, "the supply has changed unnoticed")
 }

@@ -66,6 +66,7 @@ func (r *Replica) closeLedger(cause error) {
 		r.delivery.Close()
 	}
 	r.ledger, r.delivery, r.follower.applied, r.leader.current = nil, nil, nil, protocol.PublicKey{}
+	r.recovery.tips.setStreams(nil)
 	r.publishLedger()
 	r.startup.replay, r.startup.restoredLogEnd, r.follower.isReading = replayState{}, 0, false
 	r.config.Store.DiscardPrefetch()
@@ -101,6 +102,7 @@ func (r *Replica) startDelivery() {
 		IsChainBlocked: r.machine.IsChainBlocked, IsChainConfirmedBlocked: r.machine.IsChainConfirmedBlocked,
 		GetBatchLimit: func() int { return min(r.policy.GetCostLimit(0), r.options.MaxBatchMessages) },
 	}, applied)
+	r.recovery.tips.setStreams(r.delivery)
 	r.enterStage(stageParticipating)
 	r.publishStatus()
 }

@@ -86,7 +86,7 @@ func (r *Replica) processRequest() bool {
 // of the gate and in executions, so none can between the list and the signature (P3).
 func (r *Replica) castVote() {
 	headerHash, isPending := r.machine.FindPendingVote()
-	if !isPending || r.log.Err() != nil || r.recovery.checkVoting() != nil {
+	if !isPending || r.log.Err() != nil || !r.recovery.mayVoteFor(headerHash) {
 		return
 	}
 	execution := r.candidates.byHash[headerHash].execution

@@ -27,15 +27,23 @@ type recoveryMonitor struct {
 	machine    *consensus.Machine
 	siblings   siblingSet
 	statements statementState
+	tips       tipExchange
 	// answers holds the latest answer of each member.
 	answers  map[protocol.PublicKey]*stateAnswer
 	decision recovery.Decision
 	// mismatch is that of the latest engine.StreamStatus, or nil.
 	mismatch *engine.StreamMismatch
-	// sentState is that of the latest report to all siblings.
-	sentState recovery.State
+	// sent describes the latest report to all siblings.
+	sent reportSummary
 	// hasPolledSiblings reports that a member's query has caused a poll in this maintenance interval.
 	hasPolledSiblings bool
+}
+
+// reportSummary is the part of a siblingReport whose change the siblings learn at once.
+type reportSummary struct {
+	state       recovery.State
+	finalHeight protocol.BatchHeight
+	hasFinalTip bool
 }
 
 // newRecoveryMonitor returns a monitor that needs attachMachine. listCertificates is statementState.listCertificates.
@@ -46,12 +54,14 @@ func newRecoveryMonitor(config *Config, listCertificates func() []*protocol.Cert
 		answers:    map[protocol.PublicKey]*stateAnswer{},
 	}
 	reports := make([]receivedSiblingReport, config.Verifier.Network().PartitionCount)
-	m.siblings = siblingSet{config: config, statements: &m.statements, reports: reports, startTime: config.Loop.Now()}
+	m.tips = tipExchange{config: config, siblings: make([]siblingTip, len(reports))}
+	m.siblings = siblingSet{config: config, statements: &m.statements, tips: &m.tips, reports: reports, startTime: config.Loop.Now()}
 	return m
 }
 
 func (m *recoveryMonitor) attachMachine(machine *consensus.Machine) {
-	m.machine, m.siblings.machine = machine, machine
+	m.machine = machine
+	m.siblings.machine, m.tips.machine = machine, machine
 	m.updateDecision()
 }
 
@@ -74,9 +84,15 @@ func (m *recoveryMonitor) listCurrentStates() []recovery.State {
 func (m *recoveryMonitor) collectEvidence() *recovery.Evidence {
 	committee, self := m.config.Verifier.LatestEpoch(), m.config.Partition
 	evidence := &recovery.Evidence{Self: self, IsRunning: m.machine.IsPartitionRunning(), FaultLimit: committee.FaultLimit()}
+	evidence.ChecksCut, evidence.HasCheckedCut = m.tips.isRequired(), !m.tips.isWaiting()
 	for partition := range m.siblings.reports {
-		evidence.Partitions = append(evidence.Partitions, recovery.Partition{Own: m.siblings.reports[partition].state})
+		report, tip := &m.siblings.reports[partition], m.tips.siblings[partition].tip
+		if tip != nil && !tip.IsFinal && !m.isCurrent(report.receiveTime) {
+			tip = nil
+		}
+		evidence.Partitions = append(evidence.Partitions, recovery.Partition{Own: report.state, Tip: tip})
 	}
+	evidence.Partitions[self].Tip = m.tips.buildOwnTip()
 	// The signing fence enforces the judgement of the replica's own partition. Of that one, only passed fences count here.
 	evidence.Partitions[self].Own = recovery.StateSettled
 	if m.mismatch != nil {
@@ -88,6 +104,11 @@ func (m *recoveryMonitor) collectEvidence() *recovery.Evidence {
 			states = m.listCurrentStates()
 		} else if answer != nil && m.isCurrent(answer.queryTime.Time()) {
 			states = answer.states
+			for partition := range evidence.Partitions {
+				if slices.Contains(answer.checked, protocol.PartitionID(partition)) {
+					evidence.Partitions[partition].CheckedCount++
+				}
+			}
 		}
 		for partition, state := range states {
 			if partition != int(self) || state == recovery.StatePassed {
@@ -105,23 +126,39 @@ func (m *recoveryMonitor) updateDecision() {
 	}
 	evidence := m.collectEvidence()
 	for partition := range m.siblings.reports {
-		// The objection of a silent sibling ends only when its partition is seen to run.
+		// The objection or the final tip of a silent sibling ends only when its partition is seen to run.
 		report := &m.siblings.reports[partition]
-		if report.state.IsUnsettled() && !m.isCurrent(report.receiveTime) && evidence.Partitions[partition].Members.IsRunning(evidence.FaultLimit) {
-			report.state = recovery.StateUnknown
+		if !m.isCurrent(report.receiveTime) && evidence.Partitions[partition].Members.IsRunning(evidence.FaultLimit) {
+			m.tips.siblings[partition].tip = nil
+			if report.state.IsUnsettled() {
+				report.state = recovery.StateUnknown
+			}
 		}
 	}
 	m.decision = recovery.Decide(evidence)
+	m.tips.isSuspended = m.decision.GetAction() == recovery.NeedsGovernance
+	// Neither a first launch nor a fence without a result has a tip to check.
+	if m.machine.Fence() == consensus.FenceQuerying || m.machine.HighestCertificate().Header.Height == 0 {
+		m.tips.hasCheckedCut = false
+	} else if evidence.ChecksCut && m.decision.GetAction() == recovery.Continue {
+		m.tips.hasCheckedCut = true
+	}
 	m.machine.HoldFence(m.config.Loop.Now(), evidence.IsCold() && m.decision.GetAction() != recovery.Continue)
 }
 
 // followMachine runs before every vote, so that a restart of all partitions does not wait for pollPartitions.
 func (m *recoveryMonitor) followMachine() {
-	if state := m.machine.GetRecoveryState(); state != m.sentState {
-		m.sentState = state
-		m.siblings.broadcastReport(state != recovery.StatePassed)
+	for summary := m.summarizeReport(); summary != m.sent; summary = m.summarizeReport() {
+		m.sent = summary
+		m.siblings.broadcastReport(summary.state != recovery.StatePassed)
 		m.updateDecision()
 	}
+}
+
+func (m *recoveryMonitor) summarizeReport() reportSummary {
+	summary := reportSummary{state: m.machine.GetRecoveryState()}
+	summary.finalHeight, summary.hasFinalTip = m.tips.findFinalHeight()
+	return summary
 }
 
 // setMismatch takes effect with the next pollPartitions.
@@ -135,6 +172,7 @@ func (m *recoveryMonitor) setMismatch(mismatch *engine.StreamMismatch) {
 // pollPartitions runs once per maintenance interval.
 func (m *recoveryMonitor) pollPartitions() {
 	m.hasPolledSiblings = false
+	m.tips.rejectOldHeaders()
 	m.updateDecision()
 	err, isQuerying := m.checkVoting(), m.machine.Fence() == consensus.FenceQuerying
 	if errors.Is(err, ErrPartitionSuspended) {
@@ -168,7 +206,10 @@ func (m *recoveryMonitor) handleQuery(from protocol.PublicKey, query *stateQuery
 		m.hasPolledSiblings = true
 		m.siblings.broadcastReport(true)
 	}
-	answer := &stateAnswer{query.queryTime, m.listCurrentStates()}
+	answer := &stateAnswer{queryTime: query.queryTime, states: m.listCurrentStates()}
+	if m.tips.isRequired() {
+		answer.checked = recovery.ListCheckedPartitions(m.collectEvidence())
+	}
 	payload := encodeMessage(kindStateAnswer, answer)
 	if m.config.GetWireVersion != nil && m.config.GetWireVersion(from) == peer.WireVersion3 {
 		payload = encodeMessage(kindPassedAnswer, newPassedAnswer(answer))
@@ -197,12 +238,31 @@ func (m *recoveryMonitor) checkVoting() error {
 			`bring back a disk with them, or give them up with "cairn resume"`, m.config.Partition, ErrPartitionSuspended, partition)
 	case m.decision.Cause == recovery.CausePartitionInDoubt:
 		return fmt.Errorf("nodes of partition %d have no intact log, and cannot tell yet whether that partition has lost batches", partition)
+	case m.decision.Cause == recovery.CauseMissingTip:
+		return fmt.Errorf("at most f members have stayed up, and the streams of partition %d have not been compared yet", partition)
 	case m.decision.GetAction() == recovery.Wait:
 		return fmt.Errorf("at most f members have stayed up, and the nodes of partition %d have not reported yet that it has lost no batch", partition)
-	case m.statements.hasDiscardedState():
+	}
+	return m.checkStatements()
+}
+
+func (m *recoveryMonitor) checkStatements() error {
+	if m.statements.hasDiscardedState() {
 		return errors.New("the node must first remove what a recovery has discarded")
 	}
 	return m.siblings.checkStatementsApplied()
+}
+
+// mayVoteFor is checkVoting for one batch. A locked batch may have been confirmed, so it precedes the cut check.
+func (m *recoveryMonitor) mayVoteFor(headerHash protocol.Hash) bool {
+	if m.checkVoting() == nil {
+		return true
+	}
+	if m.decision.Cause != recovery.CauseMissingTip || m.mismatch != nil || m.checkStatements() != nil {
+		return false
+	}
+	lock, _ := m.machine.FindLockedBatch()
+	return lock != nil && lock.Header.ComputeHash() == headerHash
 }
 
 // describeSuspension sets status.RecoveryCause, and status.Suspension for a member that could otherwise vote.

@@ -25,15 +25,18 @@ func (m *stateQuery) Decode(reader *codec.Reader) {
 type stateAnswer struct {
 	queryTime protocol.Timestamp
 	states    []recovery.State
+	// checked is the result of recovery.ListCheckedPartitions, in a network that checks the cut.
+	checked []protocol.PartitionID
 }
 
 func (m *stateAnswer) AppendTo(buffer []byte) []byte {
-	return codec.AppendUvarints(codec.AppendInt64(buffer, m.queryTime), m.states)
+	return codec.AppendUvarints(codec.AppendUvarints(codec.AppendInt64(buffer, m.queryTime), m.states), m.checked)
 }
 
 func (m *stateAnswer) Decode(reader *codec.Reader) {
 	m.queryTime = protocol.Timestamp(reader.ReadInt64())
 	m.states = codec.ReadUvarints[recovery.State](reader, protocol.MaxPartitions)
+	m.checked = codec.ReadUvarints[protocol.PartitionID](reader, protocol.MaxPartitions)
 }
 
 // passedAnswer is the stateAnswer of peer.WireVersion3. It lists the partitions that have recovery.StatePassed.

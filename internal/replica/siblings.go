@@ -23,13 +23,19 @@ type siblingReport struct {
 	expectsReply         bool
 	// unhostedRecord, which may be nil, is the sending node's record of the recipient's partition.
 	unhostedRecord *consensus.ProgressRecord
+	// tip is nil before protocol version 4, so nodes of peer.WireVersion3 never receive one.
+	tip *recovery.Tip
 }
 
 // AppendTo encodes recovery.StatePassed as recovery.StateSettled and a final flag.
 func (m *siblingReport) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, m.partition), min(m.state, recovery.StateSettled))
 	buffer = codec.AppendBool(codec.AppendBool(codec.AppendList(buffer, m.statements), m.areStatementsApplied), m.expectsReply)
-	return codec.AppendBool(codec.AppendOptional(buffer, m.unhostedRecord), m.state == recovery.StatePassed)
+	buffer = codec.AppendBool(codec.AppendOptional(buffer, m.unhostedRecord), m.state == recovery.StatePassed)
+	if m.tip != nil {
+		buffer = m.tip.AppendTo(buffer)
+	}
+	return buffer
 }
 
 func (m *siblingReport) Decode(reader *codec.Reader) {
@@ -40,6 +46,10 @@ func (m *siblingReport) Decode(reader *codec.Reader) {
 	m.unhostedRecord = codec.ReadOptional[consensus.ProgressRecord](reader)
 	if reader.ReadBool() {
 		m.state = recovery.StatePassed
+	}
+	if reader.Remaining() > 0 {
+		m.tip = &recovery.Tip{}
+		m.tip.Decode(reader)
 	}
 }
 
@@ -59,6 +69,7 @@ type siblingSet struct {
 	config     *Config
 	machine    *consensus.Machine
 	statements *statementState
+	tips       *tipExchange
 	// reports holds the latest report of each partition, or the zero value.
 	reports   []receivedSiblingReport
 	startTime time.Time
@@ -71,6 +82,7 @@ func (s *siblingSet) sendReport(partition protocol.PartitionID, expectsReply boo
 		report.statements = append(report.statements, *statement)
 	}
 	report.areStatementsApplied = s.statements.savedCount == len(report.statements) && !s.statements.hasDiscardedState()
+	report.tip = s.tips.buildTipFor(partition)
 	if record, isKept := config.UnhostedRecords[partition]; isKept {
 		report.unhostedRecord = &record
 	}
@@ -104,6 +116,7 @@ func (s *siblingSet) acceptStatements(report *siblingReport) (areAccepted bool) 
 func (s *siblingSet) storeReport(report *siblingReport) {
 	stored, now := &s.reports[report.partition], s.config.Loop.Now()
 	isFirstReport := stored.receiveTime.IsZero()
+	s.tips.storeTip(report)
 	report.state = stored.state.ApplyReport(report.state)
 	*stored = receivedSiblingReport{*report, now}
 	if isFirstReport && s.hasOtherNodes() {
@@ -159,7 +172,7 @@ func (r *Replica) handleSiblingReport(from protocol.PublicKey, report *siblingRe
 	// An unknown statement may have discarded the sibling's record. The node must not continue without it.
 	areStatementsKnown := r.recovery.siblings.acceptStatements(report)
 	if !areStatementsKnown && !report.state.IsUnsettled() {
-		report.state = recovery.StateUnknown
+		report.state, report.tip = recovery.StateUnknown, nil
 	}
 	if record := report.unhostedRecord; record != nil && record.Timestamp > r.recordCheck.record.Timestamp {
 		r.startRecordCheck(*record)

@@ -86,7 +86,7 @@ var mutations = []mutation{
 	},
 	{
 		"the cut check ignores accumulators",
-		Substitution{"internal/recovery", `case expected != consumed:`, `case expected.Length != consumed.Length:`},
+		Substitution{"internal/recovery", `isKnown && expected != consumed:`, `isKnown && expected.Length != consumed.Length:`},
 		"internal/recovery", "TestNoMixOfRollbacksAndLateStartsChangesTheSupply", `changes the supply|cold partition \d votes`,
 	},
 

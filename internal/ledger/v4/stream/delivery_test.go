@@ -392,3 +392,27 @@ func TestHeadersFromTheFutureDoNotStarveAReceiver(t *testing.T) {
 	}
 	require.Positive(t, selectedCount)
 }
+
+func TestNoLeaderCanUseAHeaderThatItsColdSourceHasLost(t *testing.T) {
+	n := newNetwork(t, 2)
+	lost, destination := n.nodes[0], n.nodes[1]
+	lost.pay(destination, 3)
+	source := lost.restore(keepAll)
+	lost.pay(destination, 5)
+	require.NoError(t, destination.receive(lost))
+	withheld := destination.selectInputs(100)
+	evidence := withheld.EncodeEvidence(0)
+	_, err := destination.vote(withheld, evidence)
+	require.NoError(t, err)
+
+	destination.receiver.RejectOldHeaders(0, n.now+1, source.tip.Header.ComputeHash())
+
+	_, err = destination.vote(withheld, evidence)
+	require.ErrorContains(t, err, "may have lost it")
+	require.Zero(t, destination.selectInputs(100).CountItems())
+	require.ErrorIs(t, destination.receive(lost), ErrInvalidProof)
+	destination.consume(source, 100)
+	source.pay(destination, 1)
+	destination.consume(source, 100)
+	require.Equal(t, source.sent[1], destination.consumed[0])
+}

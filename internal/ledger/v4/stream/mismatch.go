@@ -58,11 +58,8 @@ func (s *Set) findMismatch(proof *StateProof, tip *protocol.Header) *MismatchErr
 	case stateOwn(&own.Acked).contradicts(stateOther(&other.Consumed)):
 		return s.newOutgoingMismatch(proof, tip, own.Acked)
 	}
-	if tree := &s.peers[header.Partition].sent; tree.Contains(other.Consumed.Length) {
-		frontier := tree.GetFrontier(other.Consumed.Length)
-		if root := frontier.ComputeRoot(); root != other.Consumed.Root {
-			return s.newOutgoingMismatch(proof, tip, v4.Prefix{Length: frontier.Length(), Root: root})
-		}
+	if root, found := s.FindSentRoot(header.Partition, other.Consumed.Length); found && root != other.Consumed.Root {
+		return s.newOutgoingMismatch(proof, tip, v4.Prefix{Length: other.Consumed.Length, Root: root})
 	}
 	return nil
 }

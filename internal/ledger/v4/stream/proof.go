@@ -37,7 +37,7 @@ func (p *StateProof) Decode(reader *codec.Reader) {
 	p.Path.Decode(reader)
 }
 
-// verifyPath checks that the header, which may not be certified, has p.State for the partition of set.
+// verifyPath checks that the header, which may not be certified, has p.State for the partition of set, and is not old.
 func (p *StateProof) verifyPath(set *Set) error {
 	header := &p.Certificate.Header
 	if int(header.Partition) >= len(set.peers) || header.ProtocolVersion != protocol.Version4 || p.Path.Start != uint64(set.partition) {
@@ -45,6 +45,9 @@ func (p *StateProof) verifyPath(set *Set) error {
 	}
 	if err := p.Path.Verify(header.MessagesRoot, v4.ComputeStreamLeaves([]v4.StreamState{p.State})); err != nil {
 		return p.newError("%w", err)
+	}
+	if source := &set.peers[header.Partition]; source.isOld(header) {
+		return p.newError("it precedes %s, so its partition may have lost it", source.notBefore.Time())
 	}
 	return nil
 }

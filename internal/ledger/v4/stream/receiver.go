@@ -63,6 +63,19 @@ func (r *Receiver) discardBuffer(source protocol.PartitionID) {
 	r.buffers[source].latest = nil
 }
 
+// RejectOldHeaders implements that method of engine.TipProvider, for r and for the evidence of every Update of its Set.
+func (r *Receiver) RejectOldHeaders(source protocol.PartitionID, before protocol.Timestamp, tipHash protocol.Hash) {
+	target := &r.set.peers[source]
+	target.notBefore, target.tipHash = before, tipHash
+	if latest := r.buffers[source].latest; latest != nil && target.isOld(&latest.Certificate.Header) {
+		r.discardBuffer(source)
+	}
+}
+
+func (p *peer) isOld(header *protocol.Header) bool {
+	return header.Timestamp < p.notBefore && header.ComputeHash() != p.tipHash
+}
+
 func (b *buffer) reset(consumed *accumulator.Frontier) {
 	b.tree.Reset(consumed)
 	b.messages.reset(consumed.Length())

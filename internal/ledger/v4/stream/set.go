@@ -45,6 +45,9 @@ type peer struct {
 	// sent has the window from Acked to Sent. If gap is not nil, the window starts at the end of that.
 	sent accumulator.Tree
 	gap  *gap
+	// A header of the peer with a timestamp below notBefore proves nothing, unless it has tipHash. Neither is certified.
+	notBefore protocol.Timestamp
+	tipHash   protocol.Hash
 }
 
 // NewSet returns the empty streams of partition at genesis. It retains parameters.
@@ -60,6 +63,17 @@ func NewSet(parameters *protocol.Parameters, partition protocol.PartitionID) *Se
 
 // States returns the state of each partition. It is valid until the next Commit, and must not be modified.
 func (s *Set) States() []v4.StreamState { return s.states }
+
+// FindSentRoot returns the root of the first length messages to destination. found is false outside the unacknowledged
+// part of the stream, and below the end of a gap.
+func (s *Set) FindSentRoot(destination protocol.PartitionID, length uint64) (root v4.Hash, found bool) {
+	tree := &s.peers[destination].sent
+	if !tree.Contains(length) {
+		return root, false
+	}
+	frontier := tree.GetFrontier(length)
+	return frontier.ComputeRoot(), true
+}
 
 // Refunds returns the map whose root is v4.PartitionState.Refunds, for a save.
 func (s *Set) Refunds() merkle.Map { return s.refunds }
