@@ -42,16 +42,13 @@ linters:
               pkg: github.com/corvane-pay/cairn
               desc: imports point downward only
         formats:
-          files: ["**/internal/{engine,protocol,protocol/accumulator,protocol/merkle,protocol/protocoltest,protocol/v4,recovery,replica/timing}/*.go", "!$test"]
+          files: ["**/internal/{engine,protocol,protocol/accumulator,protocol/formats,protocol/merkle,protocol/protocoltest,protocol/v4,recovery,replica/timing}/*.go", "!$test"]
           list-mode: lax
           allow:
+            - github.com/corvane-pay/cairn/internal/protocol
             - github.com/corvane-pay/cairn/internal/cpucache$
             - github.com/corvane-pay/cairn/internal/multihash$
             - github.com/corvane-pay/cairn/internal/ring$
-            - github.com/corvane-pay/cairn/internal/protocol/codec$
-            - github.com/corvane-pay/cairn/internal/protocol/merkle$
-            - github.com/corvane-pay/cairn/internal/protocol$
-            - github.com/corvane-pay/cairn/internal/protocol/v4$
             - github.com/corvane-pay/cairn/internal/recovery$
           deny:
             - *other-packages
@@ -59,13 +56,11 @@ linters:
           files: ["**/internal/{ledger/chain,replica/consensus}/*.go", "!$test"]
           list-mode: lax
           allow:
+            - github.com/corvane-pay/cairn/internal/protocol
             - github.com/corvane-pay/cairn/internal/engine$
             - github.com/corvane-pay/cairn/internal/recovery$
             - github.com/corvane-pay/cairn/internal/replica/timing$
             - github.com/corvane-pay/cairn/internal/cpucache$
-            - github.com/corvane-pay/cairn/internal/protocol/codec$
-            - github.com/corvane-pay/cairn/internal/protocol/merkle$
-            - github.com/corvane-pay/cairn/internal/protocol$
           deny:
             - *other-packages
             - pkg: os
@@ -103,6 +98,7 @@ linters:
           files: ["**/internal/{clientlib/apitls,lab/fault,lab/loadhistory,node/access,node/admin,node/budget,node/config,node/health,node/resources,node/trace,ops/netdir,ops/table}/*.go", "!$test"]
           list-mode: lax
           allow:
+            - github.com/corvane-pay/cairn/internal/protocol
             - github.com/corvane-pay/cairn/internal/lab/cputime$
             - github.com/corvane-pay/cairn/internal/node/health$
             - github.com/corvane-pay/cairn/proto/cairn/v1$
@@ -110,22 +106,20 @@ linters:
             - github.com/corvane-pay/cairn/internal/clientlib/apitls$
             - github.com/corvane-pay/cairn/internal/node/config$
             - github.com/corvane-pay/cairn/internal/lab/fault$
-            - github.com/corvane-pay/cairn/internal/protocol$
           deny:
             - *other-packages
         storage-and-transport:
           files: ["**/internal/{ledger/genesis,node/peer,storage,storage/history,storage/historystore}/*.go", "!$test"]
           list-mode: lax
           allow:
+            - github.com/corvane-pay/cairn/internal/ledger/v4/
+            - github.com/corvane-pay/cairn/internal/protocol
             - github.com/corvane-pay/cairn/internal/hostdial$
             - github.com/corvane-pay/cairn/internal/cpucache$
             - github.com/corvane-pay/cairn/internal/node/hugepage$
             - github.com/corvane-pay/cairn/internal/async$
             - github.com/corvane-pay/cairn/internal/ledger/chain$
-            - github.com/corvane-pay/cairn/internal/protocol/codec$
             - github.com/corvane-pay/cairn/internal/lab/fault$
-            - github.com/corvane-pay/cairn/internal/protocol/merkle$
-            - github.com/corvane-pay/cairn/internal/protocol$
             - github.com/corvane-pay/cairn/internal/storage$
           deny:
             - *other-packages
@@ -133,16 +127,14 @@ linters:
           files: ["**/internal/{ledger,replica/delivery,replica/sources,replica/statesync}/*.go", "!$test"]
           list-mode: lax
           allow:
+            - github.com/corvane-pay/cairn/internal/protocol
             - github.com/corvane-pay/cairn/internal/engine$
             - github.com/corvane-pay/cairn/internal/replica/sources$
             - github.com/corvane-pay/cairn/internal/cpucache$
             - github.com/corvane-pay/cairn/internal/multihash$
             - github.com/corvane-pay/cairn/internal/ledger/chain$
-            - github.com/corvane-pay/cairn/internal/protocol/codec$
             - github.com/corvane-pay/cairn/internal/node/eventloop$
-            - github.com/corvane-pay/cairn/internal/protocol/merkle$
             - github.com/corvane-pay/cairn/internal/node/peer$
-            - github.com/corvane-pay/cairn/internal/protocol$
             - github.com/corvane-pay/cairn/internal/storage$
           deny:
             - *other-packages
@@ -161,19 +153,18 @@ linters:
           deny:
             - *other-packages
         engines:
-          files: ["**/internal/{engine/v3,engine/versions}/*.go", "!$test"]
+          files: ["**/internal/engine/*/**.go", "!$test"]
           list-mode: lax
           allow:
-            - github.com/corvane-pay/cairn/internal/engine$
-            - github.com/corvane-pay/cairn/internal/engine/v3$
-            - github.com/corvane-pay/cairn/internal/ledger$
-            - github.com/corvane-pay/cairn/internal/ledger/chain$
-            - github.com/corvane-pay/cairn/internal/ledger/genesis$
+            - github.com/corvane-pay/cairn/internal/storage/savepoint$
+            - github.com/corvane-pay/cairn/internal/replica/streaming$
+            - github.com/corvane-pay/cairn/internal/multihash$
+            - github.com/corvane-pay/cairn/internal/lab/fault$
+            - github.com/corvane-pay/cairn/internal/ledger
+            - github.com/corvane-pay/cairn/internal/engine
+            - github.com/corvane-pay/cairn/internal/protocol
             - github.com/corvane-pay/cairn/internal/node/eventloop$
             - github.com/corvane-pay/cairn/internal/node/peer$
-            - github.com/corvane-pay/cairn/internal/protocol$
-            - github.com/corvane-pay/cairn/internal/protocol/codec$
-            - github.com/corvane-pay/cairn/internal/protocol/merkle$
             - github.com/corvane-pay/cairn/internal/replica/delivery$
             - github.com/corvane-pay/cairn/internal/replica/sources$
             - github.com/corvane-pay/cairn/internal/replica/statesync$
@@ -184,20 +175,18 @@ linters:
           files: ["**/internal/{replica,replica/batchlog,replica/catchup,replica/mempool,replica/proposer}/*.go", "!$test"]
           list-mode: lax
           allow:
+            - github.com/corvane-pay/cairn/internal/protocol
             - github.com/corvane-pay/cairn/internal/engine$
             - github.com/corvane-pay/cairn/internal/engine/versions$
             - github.com/corvane-pay/cairn/internal/recovery$
             - github.com/corvane-pay/cairn/internal/replica/timing$
-            - github.com/corvane-pay/cairn/internal/protocol/codec$
             - github.com/corvane-pay/cairn/internal/replica/consensus$
             - github.com/corvane-pay/cairn/internal/replica/batchlog$
             - github.com/corvane-pay/cairn/internal/replica/catchup$
             - github.com/corvane-pay/cairn/internal/replica/mempool$
             - github.com/corvane-pay/cairn/internal/replica/proposer$
             - github.com/corvane-pay/cairn/internal/node/eventloop$
-            - github.com/corvane-pay/cairn/internal/protocol/merkle$
             - github.com/corvane-pay/cairn/internal/node/peer$
-            - github.com/corvane-pay/cairn/internal/protocol$
             - github.com/corvane-pay/cairn/internal/storage$
           deny:
             - *other-packages
@@ -205,17 +194,16 @@ linters:
           files: ["**/internal/{clientlib/apiconv,clientlib/nodepool,clientlib/receipt}/*.go", "**/client/*.go", "!$test"]
           list-mode: lax
           allow:
+            - github.com/corvane-pay/cairn/internal/ledger/v4/manifest$
+            - github.com/corvane-pay/cairn/internal/ledger/v4/account$
+            - github.com/corvane-pay/cairn/internal/protocol
             - github.com/corvane-pay/cairn/internal/engine$
             - github.com/corvane-pay/cairn/internal/hostdial$
             - github.com/corvane-pay/cairn/internal/clientlib/apitls$
             - github.com/corvane-pay/cairn/internal/clientlib/apiconv$
             - github.com/corvane-pay/cairn/internal/async$
             - github.com/corvane-pay/cairn/internal/ledger/chain$
-            - github.com/corvane-pay/cairn/internal/protocol/codec$
-            - github.com/corvane-pay/cairn/internal/protocol/merkle$
-            - github.com/corvane-pay/cairn/internal/protocol/v4$
             - github.com/corvane-pay/cairn/internal/clientlib/nodepool$
-            - github.com/corvane-pay/cairn/internal/protocol$
             - github.com/corvane-pay/cairn/internal/clientlib/receipt$
             - github.com/corvane-pay/cairn/proto/cairn/v1$
           deny:
@@ -224,6 +212,7 @@ linters:
           files: ["**/internal/{ops/governance,ops/maintenance,ops/netclient,ops/netstatus,ops/web}/*.go", "!$test"]
           list-mode: lax
           allow:
+            - github.com/corvane-pay/cairn/internal/protocol
             - github.com/corvane-pay/cairn/internal/recovery$
             - github.com/corvane-pay/cairn/internal/node/health$
             - github.com/corvane-pay/cairn/internal/node/access$
@@ -233,7 +222,6 @@ linters:
             - github.com/corvane-pay/cairn/internal/node/config$
             - github.com/corvane-pay/cairn/internal/ops/netdir$
             - github.com/corvane-pay/cairn/internal/ops/netstatus$
-            - github.com/corvane-pay/cairn/internal/protocol$
             - github.com/corvane-pay/cairn/proto/cairn/v1$
           deny:
             - *other-packages
@@ -241,6 +229,7 @@ linters:
           files: ["**/internal/node/api/*.go", "!$test"]
           list-mode: lax
           allow:
+            - github.com/corvane-pay/cairn/internal/protocol
             - github.com/corvane-pay/cairn/internal/engine$
             - github.com/corvane-pay/cairn/internal/engine/versions$
             - github.com/corvane-pay/cairn/internal/replica/timing$
@@ -249,12 +238,9 @@ linters:
             - github.com/corvane-pay/cairn/internal/node/budget$
             - github.com/corvane-pay/cairn/internal/clientlib/apiconv$
             - github.com/corvane-pay/cairn/internal/async$
-            - github.com/corvane-pay/cairn/internal/protocol/codec$
             - github.com/corvane-pay/cairn/internal/replica/consensus$
             - github.com/corvane-pay/cairn/internal/storage/history$
-            - github.com/corvane-pay/cairn/internal/protocol/merkle$
             - github.com/corvane-pay/cairn/internal/clientlib/nodepool$
-            - github.com/corvane-pay/cairn/internal/protocol$
             - github.com/corvane-pay/cairn/internal/clientlib/receipt$
             - github.com/corvane-pay/cairn/internal/replica$
             - github.com/corvane-pay/cairn/internal/storage$
@@ -265,6 +251,7 @@ linters:
           files: ["**/internal/{node,node/host,ops/offline}/*.go", "!$test"]
           list-mode: lax
           allow:
+            - github.com/corvane-pay/cairn/internal/protocol
             - github.com/corvane-pay/cairn/internal/engine$
             - github.com/corvane-pay/cairn/internal/engine/versions$
             - github.com/corvane-pay/cairn/internal/node/resources$
@@ -280,7 +267,6 @@ linters:
             - github.com/corvane-pay/cairn/internal/node/api$
             - github.com/corvane-pay/cairn/internal/async$
             - github.com/corvane-pay/cairn/internal/ledger/chain$
-            - github.com/corvane-pay/cairn/internal/protocol/codec$
             - github.com/corvane-pay/cairn/internal/node/config$
             - github.com/corvane-pay/cairn/internal/replica/consensus$
             - github.com/corvane-pay/cairn/internal/node/eventloop$
@@ -290,13 +276,11 @@ linters:
             - github.com/corvane-pay/cairn/internal/lab/cputime$
             - github.com/corvane-pay/cairn/internal/node/host$
             - github.com/corvane-pay/cairn/internal/node/hugepage$
-            - github.com/corvane-pay/cairn/internal/protocol/merkle$
             - github.com/corvane-pay/cairn/internal/ops/netclient$
             - github.com/corvane-pay/cairn/internal/ops/netdir$
             - github.com/corvane-pay/cairn/internal/ops/netstatus$
             - github.com/corvane-pay/cairn/internal/clientlib/nodepool$
             - github.com/corvane-pay/cairn/internal/node/peer$
-            - github.com/corvane-pay/cairn/internal/protocol$
             - github.com/corvane-pay/cairn/internal/replica$
             - github.com/corvane-pay/cairn/internal/replica/statesync$
             - github.com/corvane-pay/cairn/internal/storage$
@@ -358,7 +342,7 @@ linters:
             - "**/internal/**/*.go"
             - "!$test"
             - "!**/internal/{async,cpucache,hostdial,lab/cputime,multihash,node/clock,node/eventloop,node/hugepage,protocol/codec,ring,version}/*.go"
-            - "!**/internal/{engine,protocol,protocol/accumulator,protocol/merkle,protocol/protocoltest,protocol/v4,recovery,replica/timing}/*.go"
+            - "!**/internal/{engine,protocol,protocol/accumulator,protocol/formats,protocol/merkle,protocol/protocoltest,protocol/v4,recovery,replica/timing}/*.go"
             - "!**/internal/ledger/v4/**/*.go"
             - "!**/internal/storage/savepoint/*.go"
             - "!**/internal/{ledger/chain,replica/consensus}/*.go"
@@ -366,7 +350,7 @@ linters:
             - "!**/internal/{ledger/genesis,node/peer,storage,storage/history,storage/historystore}/*.go"
             - "!**/internal/{ledger,replica/delivery,replica/sources,replica/statesync}/*.go"
             - "!**/internal/replica/streaming/*.go"
-            - "!**/internal/{engine/v3,engine/versions}/*.go"
+            - "!**/internal/engine/*/**.go"
             - "!**/internal/{replica,replica/batchlog,replica/catchup,replica/mempool,replica/proposer}/*.go"
             - "!**/internal/{clientlib/apiconv,clientlib/nodepool,clientlib/receipt}/*.go"
             - "!**/internal/{ops/governance,ops/maintenance,ops/netclient,ops/netstatus,ops/web}/*.go"
