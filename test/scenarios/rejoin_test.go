@@ -21,7 +21,7 @@ func TestUndeliveredPaymentsSurviveRestoreOfEveryValidator(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*harness.Timeout)
 	defer cancel()
 
-	result, err := demo.Run(ctx, t.TempDir(), localnet.Launcher{}, 0, t.Output())
+	result, err := demo.Run(ctx, t.TempDir(), demo.Options{ProtocolVersion: harness.GetProtocolVersion()}, t.Output())
 
 	require.NoError(t, err)
 	require.EqualValues(t, demo.HeldPaymentCount, result.UnfinishedMessages)

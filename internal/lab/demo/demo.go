@@ -71,16 +71,23 @@ type scenario struct {
 	lastSendingBatch protocol.BatchHeight
 }
 
+// Options selects the network of a run. The zero value uses the defaults of localnet.Options and testnet.Spec.
+type Options struct {
+	FirstPort       int
+	ProtocolVersion uint32
+}
+
 // Run starts a network in the empty directory at path, runs the scenario and
-// stops the network. It describes each step on progress. firstPort is that of localnet.Options.
-func Run(ctx context.Context, path string, launcher localnet.Launcher, firstPort int, progress io.Writer) (result Result, err error) {
+// stops the network. It describes each step on progress.
+func Run(ctx context.Context, path string, options Options, progress io.Writer) (result Result, err error) {
 	spec := testnet.DefaultSpec()
+	spec.ProtocolVersion = options.ProtocolVersion
 	spec.Seed, spec.Validators, spec.Chains, spec.InitialBalance, spec.StateBytes = rand.Uint64(), ValidatorCount, chainCount, initialBalance, stateBytes
 	spec.SavepointInterval, spec.Archives = time.Second, 1
 	s := &scenario{random: rand.New(rand.NewPCG(spec.Seed, 0)), progress: progress, result: Result{Seed: spec.Seed}}
 
 	s.printStep("Starting %d validators and an archive with %d chains", ValidatorCount, chainCount)
-	if s.network, err = localnet.Launch(ctx, path, localnet.Options{Spec: spec, Launcher: launcher, FirstPort: firstPort}); err != nil {
+	if s.network, err = localnet.Launch(ctx, path, localnet.Options{Spec: spec, FirstPort: options.FirstPort}); err != nil {
 		return result, err
 	}
 	defer func() { err = errors.Join(err, s.network.Close()) }()

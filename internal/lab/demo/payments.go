@@ -122,7 +122,9 @@ func (s *scenario) countCredits(batch *client.CertifiedBatch, lastSequences map[
 			if !isHeld || leg.Recipient != block.Chain || leg.Amount != credit.Amount {
 				return fmt.Errorf("chain %d consumed an unknown or repeated payment %s", block.Chain, credit.OperationID)
 			}
-			if last := lastSequences[block.Chain]; last != 0 && credit.Sequence != last+1 {
+			// A stream also has the messages for other chains, so only a channel's sequences are consecutive.
+			last, isChannel := lastSequences[block.Chain], !batch.Certificate.Header.HasVersion(protocol.Version4)
+			if credit.Sequence <= last || isChannel && last != 0 && credit.Sequence != last+1 {
 				return fmt.Errorf("chain %d consumed sequence %d after %d", block.Chain, credit.Sequence, last)
 			}
 			delete(s.heldPayments, credit.OperationID)

@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/corvane-pay/cairn/internal/lab/demo"
-	"github.com/corvane-pay/cairn/internal/lab/localnet"
 )
 
 func newDemoCommand() *cobra.Command {
@@ -21,8 +20,9 @@ func newDemoCommand() *cobra.Command {
 	}
 	addJSONFlag(command)
 	timeout := command.Flags().Duration("timeout", 5*time.Minute, "limit on the whole run")
-	var firstPort int
-	addFirstPortFlag(command, &firstPort)
+	var options demo.Options
+	addFirstPortFlag(command, &options.FirstPort)
+	addProtocolVersionFlag(command, &options.ProtocolVersion)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
 		defer cancel()
@@ -30,7 +30,7 @@ func newDemoCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		result, err := demo.Run(ctx, directory, localnet.Launcher{}, firstPort, command.ErrOrStderr())
+		result, err := demo.Run(ctx, directory, options, command.ErrOrStderr())
 		if err != nil {
 			return fmt.Errorf("%w; the nodes' logs are in %s", err, directory)
 		}

@@ -39,7 +39,7 @@ func addSpecFlags(command *cobra.Command, spec testnet.Spec) (buildSpec func() (
 	flags.Var(&spec.StateBytes, "state-bytes", "total size of the chains' records, such as 2GB")
 	flags.Var(&spec.HugeChainBytes, "huge-chain-bytes", "size of the additional records of --huge-chain")
 	flags.Var((*decimalValue)(&spec.HugeChain), "huge-chain", "`ID` of the chain that gets --huge-chain-bytes")
-	flags.Uint32Var(&spec.ProtocolVersion, "protocol-version", spec.GetProtocolVersion(), "protocol `version` of genesis: 3, or 4, whose formats may still change")
+	addProtocolVersionFlag(command, &spec.ProtocolVersion)
 	flags.DurationVar(&spec.PastLoad, "past-load", spec.PastLoad, "start with the state that this much synthetic load leaves")
 	flags.Float64Var(&spec.PastRate, "past-rate", spec.PastRate, "payments per second of --past-load")
 	flags.DurationVar(&spec.PastLoadOffset, "past-load-offset", spec.PastLoadOffset, "time from now at which --past-load ends and its outcomes begin to expire")
@@ -95,4 +95,10 @@ func addSpecFlags(command *cobra.Command, spec testnet.Spec) (buildSpec func() (
 		}
 		return spec, spec.Validate()
 	}
+}
+
+func addProtocolVersionFlag(command *cobra.Command, version *uint32) {
+	spec := testnet.Spec{ProtocolVersion: *version}
+	command.Flags().Uint32Var(version, "protocol-version", spec.GetProtocolVersion(),
+		"protocol `version` of genesis: 3, or 4, whose formats may still change")
 }
