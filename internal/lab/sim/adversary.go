@@ -93,6 +93,7 @@ func (s *simulation) makeByzantine(n *node) {
 	if s.scenario.misleadsPeers {
 		a.misroutesOperations, a.claimsPruned = true, s.drawBool(0.7)
 	}
+	a.forgesBatches = a.forgesBatches || s.scenario.forgesBatches
 	a.parksMessages = s.usesStreams() && isEnabled("parking")
 	n.adversary = a
 	if isEnabled("snapshots") {

@@ -67,23 +67,27 @@ func (s *simulation) startDeliveryAdversary(a *deliveryAdversary) {
 	a.attackRepeatedly()
 }
 
-func (a *deliveryAdversary) interceptMessage(message envelope) (isWithheld bool) {
+func (a *deliveryAdversary) interceptMessage(message envelope) bool {
 	if message.lane != peer.LaneDelivery {
 		return false
 	}
 	if a.replays {
 		a.capturePayload(message)
 	}
-	isWithheld = a.withholds && (slices.Contains(a.members, message.from) || slices.Contains(a.members, message.to)) ||
-		a.throttles && slices.Contains(a.members, message.to) && a.throttleDelivery(message)
-	if isWithheld {
+	isFromMember, isToMember := slices.Contains(a.members, message.from), slices.Contains(a.members, message.to)
+	switch {
+	case a.withholds && (isFromMember || isToMember), a.throttles && isToMember && a.throttleDelivery(message):
 		a.simulation.counters[eventWithheldDelivery]++
-	} else if a.forges && slices.Contains(a.members, message.from) && message.to.isHonest() {
-		message.payload = a.forgePayload(message)
-		a.simulation.transmitMessage(message)
 		return true
+	case a.forges && isFromMember && message.to.isHonest():
+		message.payload = a.forgePayload(message)
+	case a.throttles && isFromMember && message.payload[0] == wireStreamRequest:
+		message.payload = limitRequest(message.payload)
+	default:
+		return false
 	}
-	return isWithheld
+	a.simulation.transmitMessage(message)
+	return true
 }
 
 // throttleDelivery reports whether to drop message. The gap makes the leader start a new session, which begins with the oldest message.

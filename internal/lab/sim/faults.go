@@ -1,9 +1,12 @@
 package sim
 
 import (
+	"io"
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/corvane-pay/cairn/internal/lab/fault"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -12,8 +15,9 @@ import (
 )
 
 const (
-	eventProgressLost = "lost or old progress records"
-	faultCongestion   = "congestion"
+	eventProgressLost       = "lost or old progress records"
+	eventSavepointCorrupted = "flipped bit in a savepoint file"
+	faultCongestion         = "congestion"
 )
 
 // faultKind injects one fault that concerns the running node n, and reports
@@ -246,6 +250,9 @@ func (s *simulation) injectResourceShortage(n *node) bool {
 
 func (s *simulation) injectStoreCorruption(n *node) bool {
 	store := drawElement(s.random, n.process.stores...)
+	if s.usesStreams() && s.drawBool(0.6) {
+		return s.canLoseState(n) && s.corruptSavepointFile(n, store)
+	}
 	keys, err := store.ListKeys()
 	if err != nil || len(keys) == 0 || !s.canLoseState(n) {
 		return false
@@ -254,6 +261,32 @@ func (s *simulation) injectStoreCorruption(n *node) bool {
 	value, err := store.Read(key)
 	n.isCorrupt = true
 	return err == nil && n.disk.engine.Write([]storage.Mutation{{Key: key[:], Value: s.flipRandomBit(value)}}) == nil
+}
+
+// corruptSavepointFile flips a bit in the files that hold the chains and outcomes of protocol version 4.
+func (s *simulation) corruptSavepointFile(n *node, store *storage.PartitionStore) bool {
+	directory, err := store.PrepareSavepoints()
+	if err != nil {
+		return false
+	}
+	names, err := n.disk.files.List(directory.Path)
+	if err != nil || len(names) == 0 {
+		return false
+	}
+	slices.Sort(names)
+	file, err := n.disk.files.OpenReadWrite(n.disk.files.PathJoin(directory.Path, drawElement(s.random, names...)), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	content, err := io.ReadAll(file)
+	if err != nil || len(content) == 0 {
+		return false
+	}
+	n.isCorrupt = true
+	s.counters[eventSavepointCorrupted]++
+	_, err = file.WriteAt(s.flipRandomBit(content), 0)
+	return err == nil && file.Sync() == nil
 }
 
 func (s *simulation) flipRandomBit(data []byte) []byte {

@@ -22,6 +22,8 @@ const (
 	wireOfferRequest  = 1
 	wireOffer         = 2
 	wireChunkResponse = 4
+	// wirePieceResponse is the wireChunkResponse of protocol version 4.
+	wirePieceResponse = 17
 )
 
 func (a *adversary) misrouteNewOperations() {
@@ -72,5 +74,5 @@ func (a *adversary) answerAsPruned(message envelope) bool {
 		s.transmitMessage(envelope{a.node, message.from, message.partition, peer.LaneSnapshots, offer})
 		return true
 	}
-	return message.lane == peer.LaneSnapshots && message.payload[0] != wireOffer && message.payload[0] != wireChunkResponse
+	return message.lane == peer.LaneSnapshots && !slices.Contains([]byte{wireOffer, wireChunkResponse, wirePieceResponse}, message.payload[0])
 }

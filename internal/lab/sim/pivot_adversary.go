@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"encoding/binary"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/node/peer"
@@ -46,11 +47,15 @@ func (a *pivotAdversary) interceptMessage(message envelope) bool {
 		message.payload = a.replaceOffer(message)
 	case message.payload[0] == wireOffer && message.from.isHonest():
 		delay = correctOfferDelay
-	case message.payload[0] == wireChunkResponse && isMember:
+	case (message.payload[0] == wireChunkResponse || message.payload[0] == wirePieceResponse) && isMember:
 		reader := codec.NewReader(message.payload[1:])
 		reader.ReadUvarint()
 		reader.ReadBool()
-		reader.ReadBytes(len(message.payload))
+		if message.payload[0] == wireChunkResponse {
+			reader.ReadBytes(len(message.payload))
+		} else if reader.Remaining() > 0 {
+			reader.ReadRaw(int(binary.BigEndian.Uint32(reader.ReadRaw(4))))
+		}
 		message.payload, delay = message.payload[:len(message.payload)-reader.Remaining()], chunkResponseDelay
 	default:
 		return a.next != nil && a.next(message)

@@ -29,6 +29,8 @@ type scenario struct {
 	losesProgressRecords bool
 	// misleadsPeers adds misroutesOperations and claimsPruned to the random behaviors of the Byzantine members.
 	misleadsPeers bool
+	// forgesBatches adds that behavior to every Byzantine member.
+	forgesBatches bool
 	// onlyForgesSignatures replaces the random behaviors of the Byzantine members with that one.
 	onlyForgesSignatures bool
 	// forgesWithoutSplit clears SplitsChecks in a batch with a forged owner signature, instead of setting it.

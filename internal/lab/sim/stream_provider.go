@@ -14,10 +14,21 @@ const eventForgedDelivery = "Byzantine forged delivery or repair"
 
 // The first bytes of protocol version 4's payloads on peer.LaneDelivery.
 const (
+	wireStreamRequest   = 32
 	wireStreamDelivery  = 33
 	wireStreamComplaint = 35
 	wireStreamRepair    = 37
 )
+
+// limitRequest makes a request ask for at most one payment.
+func limitRequest(payload []byte) []byte {
+	const maxCreditBytes = 40
+	var request stream.Request
+	reader := codec.NewReader(payload[1:])
+	request.Decode(reader)
+	request.MaxBytes = min(request.MaxBytes, maxCreditBytes)
+	return append(request.AppendTo([]byte{wireStreamRequest}), payload[1+reader.Offset():]...)
+}
 
 // forgePayload returns a well-formed forgery of a delivery or a repair, or any other payload unchanged.
 func (a *deliveryAdversary) forgePayload(message envelope) []byte {

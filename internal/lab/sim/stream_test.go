@@ -36,6 +36,26 @@ func TestRunOfVersion4DependsOnlyOnSeed(t *testing.T) {
 	}
 }
 
+// These faults leave messages only in unfinished records and inboxes, and take those from joiners.
+func TestSeedsWithStreamFaults(t *testing.T) {
+	runScenarioVariants(t, "rebuilt outbox message", func(chosen *scenario) {
+		chosen.protocolVersion, chosen.partitionCount = protocol.Version4, 2+chosen.validatorCount%2
+		chosen.maxFaultGap = min(chosen.maxFaultGap, time.Second)
+		for _, kind := range faultKinds {
+			if slices.Contains([]string{"wipe", "mass wipe", "held delivery", "corrupt snapshots", "chain write fault", "store corruption"}, kind.name) {
+				chosen.faults = append(chosen.faults, kind)
+			}
+		}
+	})
+}
+
+func TestSeedsWithAByzantineLeaderOfVersion4(t *testing.T) {
+	runScenarioVariants(t, eventForgedStreamBatch, func(chosen *scenario) {
+		chosen.protocolVersion, chosen.leaderTerm = protocol.Version4, time.Second
+		chosen.byzantineCount, chosen.forgesBatches = (chosen.validatorCount-1)/3, true
+	})
+}
+
 // measureCredit returns the virtual time until a payment from sender is consumed and acknowledged, or more than timeout.
 // Nothing else may pay recipient meanwhile.
 func (s *simulation) measureCredit(sender, recipient protocol.ChainID, timeout time.Duration) time.Duration {
