@@ -29,6 +29,8 @@ type adversary struct {
 	equivocates bool
 	// forgesBatches proposes batches with consistent roots and invalid content.
 	forgesBatches bool
+	// forgery, if not nil, is the only kind of forgesBatches in protocol version 4.
+	forgery *streamForgery
 	// forgesSignatures proposes, in any round, batches with split checks and one
 	// invalid owner signature, and adds the votes of all Byzantine members.
 	forgesSignatures bool

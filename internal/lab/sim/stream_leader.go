@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/corvane-pay/cairn/internal/ledger/v4/partition"
@@ -21,7 +22,8 @@ const (
 type streamProposal struct {
 	*proposal
 	shadow *shadowPartition
-	input  *partition.Input
+	// input is nil if the proposal is to stay unchanged.
+	input *partition.Input
 	// alterBody, if set, changes the built body without its effect on the header's other roots.
 	alterBody func(*v4.Body)
 }
@@ -67,7 +69,7 @@ func (a *adversary) rewriteStreamProposal(message envelope, alterProposal func(*
 	}
 	alterProposal(p)
 	execution := new(partition.Execution)
-	if err := p.shadow.Build(execution, &p.header, p.input); err != nil {
+	if p.input == nil || p.shadow.Build(execution, &p.header, p.input) != nil {
 		return message.payload
 	}
 	if batch = execution.Batch; p.alterBody != nil {
@@ -88,8 +90,12 @@ func (s *simulation) isParentCertified(n *node, header *protocol.Header) bool {
 	return applied != nil && applied.Header.ComputeHash() == header.Parent
 }
 
-// parkMessages gives a valid batch, in which about half of the chains consume nothing.
+// parkMessages gives a valid batch that takes nothing from the inbox. In two of three, about half of the chains get no block.
 func (a *adversary) parkMessages(p *streamProposal) {
+	p.input.Limits.InboxMessages = -1
+	if p.header.Height%3 == 0 {
+		return
+	}
 	p.input.Skip = func(chain protocol.ChainID) bool { return a.sides>>(32+chain%16)&1 == 1 }
 	for _, messages := range p.input.Arrivals {
 		if slices.ContainsFunc(messages, func(message v4.Message) bool { return p.input.Skip(message.Recipient) }) {
@@ -105,28 +111,72 @@ func (a *adversary) forgeStreamSignature(p *streamProposal) {
 	}
 }
 
-// forgeStreamBatch makes one change, the same for every recipient of the proposal.
+// streamForgery makes a proposal invalid, and reports whether that had the content for it.
+type streamForgery struct {
+	name  string
+	apply func(*streamProposal) bool
+}
+
+var streamForgeries = []streamForgery{
+	{"raised amount", func(p *streamProposal) bool {
+		return p.alterArrivals(1, func(arrivals []v4.Message) { arrivals[len(arrivals)-1].Amount++ })
+	}},
+	{"swapped messages", func(p *streamProposal) bool {
+		return p.alterArrivals(2, func(arrivals []v4.Message) {
+			arrivals[0], arrivals[1] = arrivals[1], arrivals[0]
+			arrivals[0].Sequence, arrivals[1].Sequence = arrivals[1].Sequence, arrivals[0].Sequence
+		})
+	}},
+	{"invented congestion", func(p *streamProposal) bool {
+		for index := range p.input.Acks {
+			ack := &p.input.Acks[index]
+			ack.Congestion.Recipients = []protocol.ChainID{findChain(p.shadow.simulation.network, ack.Partition)}
+		}
+		return len(p.input.Acks) > 0
+	}},
+	{"premature ack", func(p *streamProposal) bool {
+		for index, ack := range p.input.Acks {
+			if forged, _ := p.forgeAck(ack.Partition, ack.Height); forged.Length > ack.Length {
+				p.input.Acks[index] = forged
+				return true
+			}
+		}
+		return false
+	}},
+	{"owner signature", func(p *streamProposal) bool {
+		if len(p.input.Operations) > 0 {
+			p.input.Operations[0].Operation.Signature[0]++
+		}
+		return len(p.input.Operations) > 0
+	}},
+	{"uncertified source", func(p *streamProposal) bool {
+		p.forgeSource(protocol.PartitionID(int(p.header.BodyHash[1]) % len(p.input.Arrivals)))
+		return true
+	}},
+	{"derived field", func(p *streamProposal) bool {
+		choice := p.header.BodyHash[1]
+		p.alterBody = func(body *v4.Body) { forgeDerivedField(body, choice) }
+		return len(p.input.Operations)+len(p.input.Checkpoints) > 0
+	}},
+}
+
+// forgeStreamBatch makes one change, the same for every recipient of the proposal. It keeps to one kind during a term.
 func (a *adversary) forgeStreamBatch(p *streamProposal) {
-	a.simulation.counters[eventForgedStreamBatch]++
-	peer := protocol.PartitionID(int(p.header.BodyHash[1]) % len(p.input.Arrivals))
-	arrivals := p.input.Arrivals[peer]
-	switch choice := p.header.BodyHash[0] % 10; {
-	case choice == 0 && len(arrivals) > 0:
-		arrivals[len(arrivals)-1].Amount++
-	case choice <= 1 && len(arrivals) > 1:
-		arrivals[0].Sequence, arrivals[1].Sequence = arrivals[1].Sequence, arrivals[0].Sequence
-		arrivals[0], arrivals[1] = arrivals[1], arrivals[0]
-	case choice <= 2 && len(p.input.Acks) > 0:
-		p.input.Acks[0].Congestion.Recipients = []protocol.ChainID{protocol.ChainID(p.header.Height % openChainCount)}
-	case choice <= 3 && len(p.input.Acks) > 0:
-		p.input.Acks[0], _ = p.forgeAck(p.input.Acks[0].Partition, p.input.Acks[0].Height)
-	case choice <= 4 && len(p.input.Operations) > 0:
-		p.input.Operations[0].Operation.Signature[0]++
-	case choice <= 6:
-		p.forgeSource(peer)
-	default:
-		p.alterBody = func(body *v4.Body) { forgeDerivedField(body, p.header.BodyHash[2]) }
+	forgery := cmp.Or(a.forgery, &streamForgeries[int(p.header.Leadership.TermStart)%len(streamForgeries)])
+	if forgery.apply(p) {
+		a.simulation.counters[eventForgedStreamBatch]++
+	} else {
+		p.input = nil
 	}
+}
+
+// alterArrivals passes alterMessages the first range with at least minCount messages, and reports whether there is one.
+func (p *streamProposal) alterArrivals(minCount int, alterMessages func([]v4.Message)) bool {
+	index := slices.IndexFunc(p.input.Arrivals, func(arrivals []v4.Message) bool { return len(arrivals) >= minCount })
+	if index >= 0 {
+		alterMessages(p.input.Arrivals[index])
+	}
+	return index >= 0
 }
 
 // getFrontiers returns the frontiers of what the partition has sent to peer and consumed from it.

@@ -15,6 +15,9 @@ import (
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 )
 
+// allSides puts every node and chain on an adversary's second side, and lets it forge every batch.
+const allSides = 1<<64 - 1
+
 func launchVersion4(t *testing.T, seed uint64, configure func(*scenario)) *simulation {
 	return launchFixedScenario(t, seed, func(chosen *scenario) {
 		chosen.protocolVersion = protocol.Version4
@@ -77,7 +80,7 @@ func (s *simulation) measureCredit(sender, recipient protocol.ChainID, timeout t
 // A term lasts an hour, so only a suspicion replaces the leader.
 func TestPaymentsSettleWithinABoundDuringAnAttackOnStreams(t *testing.T) {
 	t.Parallel()
-	const payer, attackDuration, allChains = 1, 12 * time.Second, 1<<64 - 1
+	const payer, attackDuration = 1, 12 * time.Second
 	for name, test := range map[string]struct {
 		leader        adversary
 		delivery      deliveryAdversary
@@ -89,8 +92,7 @@ func TestPaymentsSettleWithinABoundDuringAnAttackOnStreams(t *testing.T) {
 		"flood of payrolls": {adversary{}, deliveryAdversary{floodCount: 2, floodLegCount: 300}, roleVoter, 2 * time.Second, eventFloodedOperation},
 		"withheld ranges":   {adversary{}, deliveryAdversary{withholds: true}, roleRecipientLeader, 10 * time.Second, eventWithheldDelivery},
 		"withheld acks":     {adversary{}, deliveryAdversary{withholds: true}, rolePayerLeader, 10 * time.Second, eventWithheldDelivery},
-		"parking":           {adversary{parksMessages: true, sides: allChains}, deliveryAdversary{}, roleRecipientLeader, 10 * time.Second, eventParkedMessages},
-		"forged batches":    {adversary{forgesBatches: true, sides: allChains}, deliveryAdversary{}, roleRecipientLeader, 10 * time.Second, eventForgedStreamBatch},
+		"parking":           {adversary{parksMessages: true, sides: allSides}, deliveryAdversary{}, roleRecipientLeader, 10 * time.Second, eventParkedMessages},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -118,6 +120,40 @@ func TestPaymentsSettleWithinABoundDuringAnAttackOnStreams(t *testing.T) {
 			}
 		})
 	}
+}
+
+// runUnderLeader makes a leader behave like template under load, and audits the history.
+func runUnderLeader(t *testing.T, template adversary, expectedEvent string) {
+	t.Parallel()
+	const payer = 1
+	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/12, 1); seed++ {
+		s := launchVersion4(t, seed, func(chosen *scenario) { chosen.leaderTerm = time.Hour })
+		a := template
+		a.simulation, a.node = s, s.findLeader(payer)
+		a.node.adversary = &a
+		recipient := s.findRemoteRecipient(payer)
+		for _, pair := range [][2]protocol.ChainID{{payer, recipient}, {recipient, payer}} {
+			s.payUntilHealed(s.drawNode((*node).isHonest), pair[0], pair[1], 100*time.Millisecond)
+		}
+		s.runFor(3 * time.Second)
+		s.healNetwork()
+		s.requireRecovery()
+		require.NoError(t, s.checker.violation, "seed %d", seed)
+		require.Positive(t, s.counters[expectedEvent], "seed %d", seed)
+	}
+}
+
+func TestForgedBatchOfVersion4IsNeverCertified(t *testing.T) {
+	t.Parallel()
+	for _, forgery := range streamForgeries {
+		t.Run(forgery.name, func(t *testing.T) {
+			runUnderLeader(t, adversary{forgesBatches: true, forgery: &forgery, sides: allSides}, eventForgedStreamBatch)
+		})
+	}
+}
+
+func TestParkedMessagesKeepTheirOrder(t *testing.T) {
+	runUnderLeader(t, adversary{parksMessages: true, sides: allSides}, eventParkedMessages)
 }
 
 func TestForgingSubstituteIsReplaced(t *testing.T) {

@@ -1,0 +1,59 @@
+package mutations
+
+const (
+	partitionDirectory = "internal/ledger/v4/partition"
+	streamDirectory    = "internal/ledger/v4/stream"
+)
+
+var version4Mutations = []mutation{
+	{
+		"a rebuild drops one message of each record",
+		Substitution{partitionDirectory, `AddMessages\(snapshot\.Unfinished\)`, `AddMessages(snapshot.Unfinished[1:])`},
+		simulatorDirectory, "TestSeedsWithStreamFaults", `has every chain, but messages \d+ to \d+ .* are missing`,
+	},
+	{
+		"a range needs no evidence",
+		Substitution{streamDirectory, `checkCover\(change\.consumed, .*; err != nil`, `${0} && false`},
+		simulatorDirectory, "TestForgedBatchOfVersion4IsNeverCertified/raised_amount", `suspends although no batch was lost|P1`,
+	},
+	{
+		"an ack needs no evidence",
+		Substitution{streamDirectory, `if !change\.hasAck \{`, `if true {`},
+		simulatorDirectory, "TestForgedBatchOfVersion4IsNeverCertified/premature_ack", `suspends although no batch was lost|P1`,
+	},
+	{
+		"a source header needs no certificate",
+		Substitution{streamDirectory, `missing = append\(missing, hash\)`, ``},
+		simulatorDirectory, "TestForgedBatchOfVersion4IsNeverCertified/uncertified_source", `suspends although no batch was lost|P1`,
+	},
+	{
+		"a delivery needs no certificate",
+		Substitution{streamDirectory, `VerifyCertificate\(&delivery\.Certificate\); err != nil`, `${0} && false`},
+		simulatorDirectory, "TestForgingSubstituteIsReplaced", `suspends although no batch was lost|is not less than`,
+	},
+	{
+		"an arrival passes a parked message",
+		Substitution{"internal/ledger/v4/inbox", `return err == nil && head\.Sequence == 0, err`, `return true || head.Sequence == 0, err`},
+		simulatorDirectory, "TestParkedMessagesKeepTheirOrder", `P1`,
+	},
+	{
+		"a record has only the messages of its batch",
+		Substitution{streamDirectory, `u\.states, &u\.set\.unacked, &u\.added`, `u.states, &u.added`},
+		simulatorDirectory, "TestSeedsOfVersion4", `P4: the record`,
+	},
+	{
+		"congestion refuses no operation",
+		Substitution{partitionDirectory, `case b\.isCongestedRecipient\(message\.Recipient\)`, `${0} && false`},
+		simulatorDirectory, "TestCongestedChainRefusesOperationsAndDelaysNoOtherChain", `is not less than or equal to "12500"`,
+	},
+	{
+		"parked messages cause no suspicion",
+		Substitution{"internal/replica/streaming", `watched\.waited \+= elapsed`, ``},
+		simulatorDirectory, "TestPaymentsSettleWithinABoundDuringAnAttackOnStreams/parking", `is not less than or equal to "10s"`,
+	},
+	{
+		"the outcome log prevents no repetition",
+		Substitution{partitionDirectory, `_, found := x\.log\.FindOutcome\(key, &x\.outcome\)`, `found := false`},
+		partitionDirectory, "TestVoterRejectsABodyThatBreaksARule", `ID of an earlier batch`,
+	},
+}
