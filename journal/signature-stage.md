@@ -15,7 +15,7 @@ checked its half of a batch after executing it, because only the execution names
 |---|---|
 | Read each key from the ledger first | Not built. It loads every chain once more, on one core, before either job can start. |
 | Keys in the proposal | Not built. It adds 32 bytes per payment to the leader's traffic. |
-| **Predict each key from the chain's previous transfer** | Chosen. The check runs beside the execution, so it can be one group of up to 512. A result counts only for the key, digest and signature that the execution names. |
+| **Predict each key from the chain's previous transfer** | Chosen, and since replaced by [lists](signature-lists.md). The check runs beside the execution, so it can be one group of up to 512. A result counts only for the key, digest and signature that the execution names. |
 | One group for several partitions | Not built. At 30,000 payments/s a proposal arrives every 7 ms, so doubling a group adds about that to a round, and saves 12% of the checks (estimated from the table). |
 
 A batch at 30,000 payments/s has about 100 signatures per voter, so the larger group should save a tenth, or 1 us per payment, and about 1 ms of the round (estimated).
