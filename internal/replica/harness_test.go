@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -30,6 +31,8 @@ const (
 	testChainCount = 4
 	// virtualTimeout is measured on the scheduler's clock.
 	virtualTimeout = 30 * time.Second
+	// version4TestPrefix starts the name of each test whose clusters have protocol version 4 since genesis.
+	version4TestPrefix = "TestVersion4"
 )
 
 var ownerSigner = protocoltest.NewSigner("owner")
@@ -91,6 +94,9 @@ func launchCommittee(t *testing.T, memberCount int, configure func(*Config), opt
 	document.CheckpointInterval, document.SavepointInterval = 2*time.Second, time.Second
 	for id := range protocol.ChainID(testChainCount) {
 		c.accounts = append(c.accounts, genesis.Account{ID: id, Owner: ownerSigner.PublicKey(), Kind: protocol.ChainAccount, Balance: 1000})
+	}
+	if strings.HasPrefix(t.Name(), version4TestPrefix) {
+		c.committee.Record.ProtocolVersion, document.Committee.ProtocolVersion = protocol.Version4, protocol.Version4
 	}
 	for _, applyOption := range options {
 		applyOption(c)

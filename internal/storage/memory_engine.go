@@ -7,6 +7,8 @@ import (
 	"sync"
 	"syscall"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/corvane-pay/cairn/internal/lab/fault"
 )
 
@@ -15,6 +17,8 @@ import (
 // error or sync error.
 type MemoryEngine struct {
 	faults *fault.Injector
+	// files holds the savepoint files of each Store on the engine. A crash keeps only what is synced.
+	files *vfs.MemFS
 
 	mutex  sync.RWMutex
 	values map[string][]byte
@@ -25,7 +29,7 @@ type MemoryEngine struct {
 
 // NewMemoryEngine returns an empty engine. faults may be nil.
 func NewMemoryEngine(faults *fault.Injector) *MemoryEngine {
-	return &MemoryEngine{faults: faults, values: map[string][]byte{}}
+	return &MemoryEngine{faults: faults, files: vfs.NewCrashableMem(), values: map[string][]byte{}}
 }
 
 // CloneAfterCrash returns the engine that a restart finds if the first
@@ -33,7 +37,7 @@ func NewMemoryEngine(faults *fault.Injector) *MemoryEngine {
 func (e *MemoryEngine) CloneAfterCrash(keptFraction float64) *MemoryEngine {
 	e.mutex.RLock()
 	defer e.mutex.RUnlock()
-	clone := &MemoryEngine{faults: e.faults, values: maps.Clone(e.values)}
+	clone := &MemoryEngine{faults: e.faults, files: e.files.CrashClone(vfs.CrashCloneCfg{}), values: maps.Clone(e.values)}
 	for _, write := range slices.Backward(e.undo[int(keptFraction*float64(len(e.undo))):]) {
 		for _, mutation := range slices.Backward(write) {
 			clone.applyMutation(mutation)

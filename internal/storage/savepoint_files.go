@@ -34,11 +34,13 @@ func (d *Directory) prepareSavepoints(partition protocol.PartitionID) (Files, er
 	return files, err
 }
 
-func newMemorySavepoints() func(protocol.PartitionID) (Files, error) {
-	memory := vfs.NewMem()
+func newMemorySavepoints(memory vfs.FS) func(protocol.PartitionID) (Files, error) {
 	return func(partition protocol.PartitionID) (Files, error) {
 		files := Files{memory, fmt.Sprint(savepointsPrefix, partition)}
-		return files, memory.MkdirAll(files.Path, directoryMode)
+		if err := memory.MkdirAll(files.Path, directoryMode); err != nil {
+			return files, err
+		}
+		return files, Files{memory, "/"}.SyncNames()
 	}
 }
 

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/corvane-pay/cairn/internal/lab/fault"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
@@ -37,7 +39,10 @@ type Store struct {
 func NewStore(engine Engine, faults *fault.Injector) *Store {
 	s := &Store{engine: engine, faults: faults, partitions: new(sync.Map), declareExtents: func() error { return nil }}
 	s.damage, s.IsLowOnSpace = new(extentDamage), func() bool { return false }
-	s.prepareSavepoints = newMemorySavepoints()
+	s.prepareSavepoints = newMemorySavepoints(vfs.NewMem())
+	if e, isMemory := engine.(*MemoryEngine); isMemory {
+		s.prepareSavepoints = newMemorySavepoints(e.files)
+	}
 	if e, isPebble := engine.(*pebbleEngine); isPebble {
 		s.pebble, s.writeBufferBytes = e, maxBufferedBytes
 	}

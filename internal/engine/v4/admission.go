@@ -66,11 +66,9 @@ func (s *sender) FindSigningKey(operation *protocol.Operation, epoch *protocol.E
 	return s.draft.FindSigningKey(epoch, operation)
 }
 
-// CheckQuota leaves the age of the ID to the mempool, because certified time does not advance without a quorum.
 func (s *sender) CheckQuota(operation *protocol.Operation, header *protocol.Header) error {
-	s.context.Epoch = s.state.config.Verifier.LatestEpoch()
-	s.context.Timestamp = max(header.Timestamp, operation.ID.Timestamp().Add(-s.state.network.OperationTTL))
-	switch err := s.draft.CheckOperation(&s.context, operation); {
+	s.context.Timestamp = header.Timestamp
+	switch err := s.draft.CheckAdmission(&s.context, operation); {
 	case err == nil:
 		return nil
 	case errors.Is(err, account.ErrQuotaExceeded):

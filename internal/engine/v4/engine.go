@@ -86,11 +86,8 @@ func (e *Engine) getPartitionConfig() partition.Config {
 func (e *Engine) Open(callbacks engine.ExecutorConfig) (engine.Executor, error) {
 	state := e.TakeState()
 	if state == nil {
-		err := e.store.Rows.Reload() // The import of genesis has a store of its own.
-		if err != nil {
-			return nil, err
-		}
-		if state, err = e.store.LoadLatest(e.getPartitionConfig(), e.config.Loop.RunParallel); err != nil {
+		var err error
+		if state, err = e.loadLatest(); err != nil {
 			return nil, err
 		}
 	}
@@ -103,6 +100,16 @@ func (e *Engine) Open(callbacks engine.ExecutorConfig) (engine.Executor, error) 
 		x.startPartition(opened)
 	}
 	return x, nil
+}
+
+func (e *Engine) loadLatest() (*durable.State, error) {
+	// The import of genesis has written through a store of its own.
+	if savepoints := e.config.Store.ListSavepoints(); savepoints[len(savepoints)-1].Height() == 0 {
+		if err := e.store.Rows.Reload(); err != nil {
+			return nil, err
+		}
+	}
+	return e.store.LoadLatest(e.getPartitionConfig(), e.config.Loop.RunParallel)
 }
 
 func (e *Engine) sendStreamMessage(to protocol.PublicKey, partition protocol.PartitionID, payload []byte) {

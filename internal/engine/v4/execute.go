@@ -145,7 +145,11 @@ func (b *batchExecutor) executeBody(header *protocol.Header, offered engine.Body
 		return nil, err
 	}
 	epoch, isKnown := b.state.config.Verifier.FindEpoch(header.Epoch)
-	if !isKnown {
+	if !isKnown && b.state.config.Verifier.IsBeforeTrustRoot(header.Epoch) {
+		// Such a batch is only applied. Its signatures are not checked, so it needs no keys.
+		epoch = &protocol.EpochRecord{Epoch: header.Epoch, ProtocolVersion: header.GetVersion()}
+		epoch.Generation = header.Generation
+	} else if !isKnown {
 		return nil, fmt.Errorf("execute batch %d of partition %d: %w %d", header.Height, header.Partition, protocol.ErrUnknownEpoch, header.Epoch)
 	}
 	e := &execution{body: newBody(batch, b.state.network), header: *header, epoch: epoch}

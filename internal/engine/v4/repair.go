@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/corvane-pay/cairn/internal/engine"
-	"github.com/corvane-pay/cairn/internal/engine/v4/durable"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/manifest"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
@@ -149,11 +148,12 @@ func (r *repairer) continueAttempt(a *attempt) {
 		r.pending = append(r.pending, a)
 		return
 	}
-	if id := durable.RecordsOf(a.chain); a.err == nil && !a.baseRecords.IsZero() && r.saver.storedRoots[id].IsZero() && !r.saver.hasPendingRecords(a.chain) {
-		r.saver.storedRoots[id] = a.baseRecords
-	}
 	if a.err == nil && !state.IsRunning(a.chain) {
 		a.err = state.enableChain(a.chain, a.repair)
+	}
+	if a.err == nil && r.saver.missing[a.chain] {
+		delete(r.saver.missing, a.chain)
+		r.saver.setStoredRecords(a.chain, a.baseRecords)
 	}
 	if a.err == nil && r.saver.omitted[a.chain] && state.partition.SaveRepaired(a.repair, r.saver) {
 		r.saver.handleOmissions()
@@ -170,7 +170,11 @@ func (r *repairer) handleFailure(a *attempt) {
 		r.scheduleAttempt(a.chain) // Its next checkpoint is due soon.
 		return
 	}
-	state.disableChain(a.chain, engine.StateRefused, errors.Join(cmp.Or(a.err, errUnsavedCheckpoint), a.readErr))
+	cause := cmp.Or(a.err, errUnsavedCheckpoint)
+	if a.readErr != nil {
+		cause = fmt.Errorf("%w, after it could not %w", cause, a.readErr)
+	}
+	state.disableChain(a.chain, engine.StateRefused, cause)
 	if a.fetched != nil || r.targets[a.chain].hash.IsZero() || r.saver.hasPendingRecords(a.chain) {
 		r.scheduleAttempt(a.chain) // A save that ends after the fetch could make a fetched page obsolete.
 		return
@@ -207,6 +211,6 @@ func (r *repairer) finishFetch(id protocol.ChainID, target fetchTarget, snapshot
 		return
 	}
 	r.saver.omitted[id] = true
-	r.saver.storedRoots[durable.RecordsOf(id)] = getRecordsRoot(snapshot)
+	r.saver.setStoredRecords(id, getRecordsRoot(snapshot))
 	r.queueAttempt(&attempt{chain: id, fetched: snapshot, nextHeight: target.replayFrom})
 }

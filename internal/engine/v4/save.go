@@ -14,7 +14,6 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
-	"github.com/corvane-pay/cairn/internal/storage"
 	"github.com/corvane-pay/cairn/internal/storage/savepoint"
 )
 
@@ -31,10 +30,14 @@ type saver struct {
 	current *pendingSavepoint
 	queue   []*pendingSavepoint
 	durable engine.Savepoint
-	// storedRoots has the stored version of each map, and an element for each chain that has had records.
-	storedRoots map[durable.MapID]merkle.Ref
+	// stored has the root of each map after the latest write. state.mutex guards it.
+	stored storedRoots
+	// pendingRecords has, for each chain whose records wait for a write, the latest savepoint with them.
+	pendingRecords map[protocol.ChainID]*pendingSavepoint
 	// omitted holds the chains whose latest checkpoint neither the store nor a pending savepoint has.
 	omitted map[protocol.ChainID]bool
+	// missing holds the chains that were not loaded, and whose stored records are therefore unknown until their repair.
+	missing map[protocol.ChainID]bool
 	// failedChains holds the saves of the current commit that have failed, and newOmissions the chains that it has omitted.
 	failedChains []chainFailure
 	newOmissions []protocol.ChainID
@@ -76,15 +79,14 @@ func newPendingSavepoint() *pendingSavepoint {
 
 func newSaver(state *chainState, loaded *durable.State) *saver {
 	s := &saver{state: state, current: newPendingSavepoint(), omitted: map[protocol.ChainID]bool{}}
+	s.pendingRecords = map[protocol.ChainID]*pendingSavepoint{}
 	s.setDurable(loaded.Certificate, loaded.Unsaved)
 	restored := loaded.Restorer.State()
-	s.storedRoots = map[durable.MapID]merkle.Ref{durable.Inbox: restored.Inbox, durable.Refunds: restored.Refunds}
-	for id, root := range loaded.RecordRoots {
-		s.storedRoots[durable.RecordsOf(id)] = root
-	}
+	s.stored = storedRoots{records: loaded.RecordRoots, inbox: restored.Inbox, refunds: restored.Refunds}
 	for _, missing := range loaded.Missing {
 		s.omitted[missing.Chain] = true
 	}
+	s.missing = maps.Clone(s.omitted)
 	return s
 }
 
@@ -105,12 +107,17 @@ func (s *saver) SaveChain(snapshot *v4.Snapshot, hash v4.Hash, records merkle.Ma
 	}
 	s.current.changes.AddSnapshot(snapshot, hash)
 	delete(s.omitted, leaf.Chain)
-	id := durable.RecordsOf(leaf.Chain)
-	root, hasHadRecords := s.storedRoots[id]
-	if hasHadRecords || snapshot.Extension != nil && !snapshot.Extension.Records.IsZero() {
-		s.storedRoots[id] = root
-		s.current.maps[id] = pendingMap{records, leaf}
+	if getRecordsRoot(snapshot) != s.stored.records[leaf.Chain] || s.hasPendingRecords(leaf.Chain) {
+		s.current.maps[durable.RecordsOf(leaf.Chain)] = pendingMap{records, leaf}
+		s.pendingRecords[leaf.Chain] = s.current
 	}
+}
+
+// setStoredRecords reports that the store has the records of chain with root, and that no pending savepoint has any.
+func (s *saver) setStoredRecords(id protocol.ChainID, root merkle.Ref) {
+	s.state.mutex.Lock()
+	defer s.state.mutex.Unlock()
+	s.stored.setRoot(durable.RecordsOf(id), root)
 }
 
 // findReplayStart returns the first batch with a block between the chain's previous checkpoint and snapshot.
@@ -179,11 +186,12 @@ func (s *saver) startWrite() {
 		return
 	}
 	write := savepointWrite{store: s.state.store, pendingSavepoint: s.queue[0]}
-	if write.rewritesRefunds {
-		delete(s.storedRoots, durable.Refunds)
-	}
 	for _, id := range slices.SortedFunc(maps.Keys(write.maps), durable.CompareMapIDs) {
-		write.mapChanges = append(write.mapChanges, durable.MapChange{ID: id, Previous: s.storedRoots[id], Current: write.maps[id].version})
+		change := durable.MapChange{ID: id, Current: write.maps[id].version}
+		if id != durable.Refunds || !write.rewritesRefunds {
+			change.Previous = s.stored.getRoot(id)
+		}
+		write.mapChanges = append(write.mapChanges, change)
 	}
 	var err error
 	s.state.config.StoreLoop.Offload(func() { err = write.writeSavepoint() }, func() {
@@ -195,56 +203,21 @@ func (s *saver) startWrite() {
 	})
 }
 
-// savepointWrite is the offloaded part of a save.
-type savepointWrite struct {
-	*pendingSavepoint
-	store      *durable.Store
-	mapChanges []durable.MapChange
-	// unreadable holds the records that could not be saved, and unsaved the chains that the savepoint lacks.
-	unreadable map[durable.MapID]error
-	unsaved    []savepoint.Unsaved
-}
-
-func (w *savepointWrite) writeSavepoint() error {
-	var obsolete []storage.Key
-	w.unreadable = map[durable.MapID]error{}
-	for _, change := range w.mapChanges {
-		replaced, err := w.store.SaveMap(w.description.Height, change)
-		if isUnreadable(err) && !change.Previous.IsZero() {
-			change.Previous = merkle.Ref{} // The damage may be only in the previous version, whose pages then stay.
-			replaced, err = w.store.SaveMap(w.description.Height, change)
-		}
-		if _, isOfChain := change.ID.FindChain(); isOfChain && isUnreadable(err) {
-			w.unreadable[change.ID] = err
-			w.changes.OmitChain(w.maps[change.ID].leaf, 0)
-		} else if err != nil {
-			return fmt.Errorf("save batch %d: %w", w.description.Height, err)
-		}
-		obsolete = append(obsolete, replaced...)
-	}
-	if err := w.store.SaveSavepoint(w.certificate, w.description, &w.changes, obsolete); err != nil {
-		return err
-	}
-	w.unsaved = w.store.Rows.FindLatest().Unsaved
-	return nil
-}
-
-func isUnreadable(err error) bool {
-	_, isMapError := errors.AsType[*durable.MapError](err)
-	return isMapError
-}
-
 func (s *saver) finishWrite(write *savepointWrite) {
 	state := s.state
 	s.setDurable(write.certificate, write.unsaved)
 	state.mutex.Lock()
 	s.queue = slices.Delete(s.queue, 0, 1)
 	for _, change := range write.mapChanges {
+		id, isOfChain := change.ID.FindChain()
+		if isOfChain && s.pendingRecords[id] == write.pendingSavepoint {
+			delete(s.pendingRecords, id)
+		}
 		if write.unreadable[change.ID] != nil {
 			continue
 		}
-		s.storedRoots[change.ID] = change.Current.Root()
-		if id, isOfChain := change.ID.FindChain(); isOfChain {
+		s.stored.setRoot(change.ID, change.Current.Root())
+		if isOfChain {
 			state.partition.ReleaseRecords(id, change.Current)
 		} else if change.ID == durable.Inbox {
 			state.partition.Inbox().Release(change.Current)
@@ -287,13 +260,7 @@ func (s *saver) startMerge() {
 }
 
 // hasPendingRecords reports whether a savepoint that is not durable yet has records of the chain.
-func (s *saver) hasPendingRecords(id protocol.ChainID) bool {
-	hasRecords := func(pending *pendingSavepoint) bool {
-		_, found := pending.maps[durable.RecordsOf(id)]
-		return found
-	}
-	return hasRecords(s.current) || slices.ContainsFunc(s.queue, hasRecords)
-}
+func (s *saver) hasPendingRecords(id protocol.ChainID) bool { return s.pendingRecords[id] != nil }
 
 // countBacklogBytes returns the size of the batches since the oldest savepoint that is not durable.
 func (s *saver) countBacklogBytes() uint64 {

@@ -86,31 +86,37 @@ func (s *scrubber) scrubPiece(lease *savepoint.Lease, index int) error {
 	if err := s.waitForRead(int(lease.Outline.Pieces[index].Root.Count) * typicalEntryBytes); err != nil {
 		return err
 	}
-	return s.scrubRecords(lease, chains)
+	return s.scrubRecords(chains)
 }
 
-// saveAgain lists as unsaved each of leaves that is still its chain's latest checkpoint, which starts its repair.
+// saveAgain lists as unsaved each of leaves that is still a running chain's latest checkpoint, which starts its repair.
 func (s *scrubber) saveAgain(leaves []manifest.Leaf, cause error) {
 	s.state.config.Logger.Warn("saving damaged chains again", "chains", len(leaves), "error", cause)
 	for _, leaf := range leaves {
-		if hash, _ := s.state.partition.Manifest().Get(leaf.Chain); hash == leaf.Hash {
+		if hash, _ := s.state.partition.Manifest().Get(leaf.Chain); hash == leaf.Hash && s.state.IsRunning(leaf.Chain) {
 			s.saver.OmitChain(leaf, 0)
 		}
 	}
 }
 
 // scrubRecords refuses each running chain in chains that lacks a page of its stored records.
-func (s *scrubber) scrubRecords(lease *savepoint.Lease, chains manifest.Range) error {
+func (s *scrubber) scrubRecords(chains manifest.Range) error {
 	state := s.state
 	state.mutex.RLock()
-	ids := state.partition.ListChainsWithRecords(chains)
+	leaves := slices.Collect(state.partition.Manifest().IterateRange(chains))
 	state.mutex.RUnlock()
-	for _, id := range ids {
-		snapshot, err := lease.ReadStoredSnapshot(id)
-		if err != nil {
-			continue // It is new, or scrubPiece has found it.
+	for _, leaf := range leaves {
+		id := leaf.Chain
+		state.mutex.RLock()
+		root, height := s.saver.stored.records[id], state.certificate.Header.Height
+		if len(s.saver.queue) > 0 {
+			height = s.saver.queue[0].description.Height - 1
 		}
-		cause := s.scrubMap(lease, durable.RecordsOf(id), getRecordsRoot(snapshot))
+		state.mutex.RUnlock()
+		if root.IsZero() {
+			continue
+		}
+		cause := s.scrubMap(height, durable.RecordsOf(id), root)
 		if err := cmp.Or(s.waitErr, state.store.Pages.Err()); err != nil {
 			return err
 		}
@@ -124,10 +130,10 @@ func (s *scrubber) scrubRecords(lease *savepoint.Lease, chains manifest.Range) e
 	return nil
 }
 
-// scrubMap ignores the pages that are missing because the savepoint has been collected.
-func (s *scrubber) scrubMap(lease *savepoint.Lease, id durable.MapID, root merkle.Ref) error {
+// scrubMap verifies the version of a map that was the stored one at height. It ignores the pages that were collected since.
+func (s *scrubber) scrubMap(height protocol.BatchHeight, id durable.MapID, root merkle.Ref) error {
 	err := verifyMap(id, root, pacedPages{s, s.state.store.OpenPages(id)})
-	if errors.Is(err, storage.ErrNotFound) && s.state.store.Pages.HasCollectedAbove(lease.Height) {
+	if errors.Is(err, storage.ErrNotFound) && s.state.store.Pages.HasCollectedAbove(height) {
 		return nil
 	}
 	return err
@@ -179,11 +185,11 @@ func (s *scrubber) scrubSegments(lease *savepoint.Lease) error {
 // scrubPartitionMaps writes the refunds again from memory. Only a restore can replace a page of the inbox.
 func (s *scrubber) scrubPartitionMaps(lease *savepoint.Lease) error {
 	stored := decodePartitionState(lease)
-	if err := s.scrubMap(lease, durable.Refunds, stored.Refunds); err != nil && s.waitErr == nil {
+	if err := s.scrubMap(lease.Height, durable.Refunds, stored.Refunds); err != nil && s.waitErr == nil {
 		s.state.config.Logger.Warn("saving the damaged refunds again", "error", err)
 		s.postRepair(func() { s.saver.current.rewritesRefunds = true })
 	}
-	if err := s.scrubMap(lease, durable.Inbox, stored.Inbox); err != nil && s.waitErr == nil {
+	if err := s.scrubMap(lease.Height, durable.Inbox, stored.Inbox); err != nil && s.waitErr == nil {
 		return fmt.Errorf("partition %d restores from its peers at its next start: %w", s.state.config.Partition, err)
 	}
 	return nil

@@ -6,11 +6,16 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
-// CheckOperation returns the error of DecideOperation for an operation that a key can sign. It reads no page.
-func (d *Draft) CheckOperation(context *Context, operation *protocol.Operation) error {
-	if err := checkOperation(context, operation); err != nil {
+// CheckAdmission returns the errors of DecideOperation that concern reserved fields, the partition count and the quota.
+// It reads no page and validates no key, so it is cheap enough to precede the check of the signature.
+func (d *Draft) CheckAdmission(context *Context, operation *protocol.Operation) error {
+	if err := checkSupported(context, operation); err != nil {
 		return fmt.Errorf("%w: %w", ErrNotExecutable, err)
 	}
-	_, err := d.meterUnpaidBytes(context, operation, d.evaluateOperation(context, operation))
+	result := protocol.ResultApplied // That of another kind does not change what is metered.
+	if operation.Kind == protocol.OperationTransfer {
+		result = d.evaluateOperation(context, operation)
+	}
+	_, err := d.meterUnpaidBytes(context, operation, result)
 	return err
 }

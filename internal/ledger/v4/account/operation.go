@@ -69,10 +69,24 @@ func (d *Draft) DecideOperation(context *Context, operation *protocol.Operation,
 	return err
 }
 
-// checkOperation applies the rules that need no state.
-func checkOperation(context *Context, operation *protocol.Operation) error {
+// checkSupported refuses what the formats permit and no rule implements yet.
+func checkSupported(context *Context, operation *protocol.Operation) error {
 	if operation.Kind.GetFirstVersion() == protocol.Version4 || operation.Idempotency != nil {
 		return errors.New("controls, holds and idempotency keys are reserved")
+	}
+	if operation.Kind != protocol.OperationChangeCommittee || operation.Change == nil {
+		return nil
+	}
+	if count := operation.Change.Record.PartitionCount; count != 0 && count != context.Network.PartitionCount {
+		return fmt.Errorf("partition count is %d, expected %d", count, context.Network.PartitionCount)
+	}
+	return nil
+}
+
+// checkOperation applies the rules that need no state.
+func checkOperation(context *Context, operation *protocol.Operation) error {
+	if err := checkSupported(context, operation); err != nil {
+		return err
 	}
 	if err := operation.ValidateForVersion(protocol.Version4); err != nil {
 		return err
@@ -84,11 +98,7 @@ func checkOperation(context *Context, operation *protocol.Operation) error {
 	if operation.Kind != protocol.OperationChangeCommittee {
 		return nil
 	}
-	record := &operation.Change.Record
-	if record.PartitionCount != 0 && record.PartitionCount != context.Network.PartitionCount {
-		return fmt.Errorf("partition count is %d, expected %d", record.PartitionCount, context.Network.PartitionCount)
-	}
-	return record.CheckDeadline(context.Timestamp)
+	return operation.Change.Record.CheckDeadline(context.Timestamp)
 }
 
 // evaluateOperation returns the result of a valid operation, apart from the record quota.

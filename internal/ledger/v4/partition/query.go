@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/corvane-pay/cairn/internal/ledger/v4/account"
-	"github.com/corvane-pay/cairn/internal/ledger/v4/manifest"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 )
@@ -32,17 +31,6 @@ func (p *Partition) IterateChains(first protocol.ChainID) iter.Seq[protocol.Chai
 			}
 		}
 	}
-}
-
-// ListChainsWithRecords returns, in ascending order, the available chains in a range that have records.
-func (p *Partition) ListChainsWithRecords(chains manifest.Range) (ids []protocol.ChainID) {
-	for chain, details := range p.chains.details {
-		if chains.Contains(chain) && !details.Records.IsZero() && p.chains.checkAvailable(chain) == nil {
-			ids = append(ids, chain)
-		}
-	}
-	slices.Sort(ids)
-	return ids
 }
 
 // UncoveredChain is a chain with a block after its latest checkpoint.

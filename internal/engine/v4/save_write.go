@@ -1,0 +1,80 @@
+package v4
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/corvane-pay/cairn/internal/engine/v4/durable"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/merkle"
+	"github.com/corvane-pay/cairn/internal/storage"
+	"github.com/corvane-pay/cairn/internal/storage/savepoint"
+)
+
+// storedRoots holds the versions that the next save of each map is compared with.
+type storedRoots struct {
+	records        map[protocol.ChainID]merkle.Ref
+	inbox, refunds merkle.Ref
+}
+
+func (s *storedRoots) getRoot(id durable.MapID) merkle.Ref {
+	switch chain, isOfChain := id.FindChain(); {
+	case isOfChain:
+		return s.records[chain]
+	case id == durable.Inbox:
+		return s.inbox
+	}
+	return s.refunds
+}
+
+func (s *storedRoots) setRoot(id durable.MapID, root merkle.Ref) {
+	switch chain, isOfChain := id.FindChain(); {
+	case isOfChain && root.IsZero():
+		delete(s.records, chain)
+	case isOfChain:
+		s.records[chain] = root
+	case id == durable.Inbox:
+		s.inbox = root
+	default:
+		s.refunds = root
+	}
+}
+
+// savepointWrite is the offloaded part of a save.
+type savepointWrite struct {
+	*pendingSavepoint
+	store      *durable.Store
+	mapChanges []durable.MapChange
+	// unreadable holds the records that could not be saved, and unsaved the chains that the savepoint lacks.
+	unreadable map[durable.MapID]error
+	unsaved    []savepoint.Unsaved
+}
+
+func (w *savepointWrite) writeSavepoint() error {
+	var obsolete []storage.Key
+	w.unreadable = map[durable.MapID]error{}
+	for _, change := range w.mapChanges {
+		replaced, err := w.store.SaveMap(w.description.Height, change)
+		if isUnreadable(err) && !change.Previous.IsZero() {
+			change.Previous = merkle.Ref{} // The damage may be only in the previous version, whose pages then stay.
+			replaced, err = w.store.SaveMap(w.description.Height, change)
+		}
+		if _, isOfChain := change.ID.FindChain(); isOfChain && isUnreadable(err) {
+			w.unreadable[change.ID] = err
+			w.changes.OmitChain(w.maps[change.ID].leaf, 0)
+		} else if err != nil {
+			return fmt.Errorf("save batch %d: %w", w.description.Height, err)
+		}
+		obsolete = append(obsolete, replaced...)
+	}
+	if err := w.store.SaveSavepoint(w.certificate, w.description, &w.changes, obsolete); err != nil {
+		return err
+	}
+	w.unsaved = w.store.Rows.FindLatest().Unsaved
+	return nil
+}
+
+func isUnreadable(err error) bool {
+	_, isMapError := errors.AsType[*durable.MapError](err)
+	return isMapError
+}

@@ -1,0 +1,164 @@
+package replica
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/engine"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/recovery"
+	"github.com/corvane-pay/cairn/internal/storage"
+)
+
+// damageRecords overwrites every stored page of the records of chain id.
+func (n *testNode) damageRecords(id protocol.ChainID) {
+	keys, err := n.config.Store.ListChainPages(id)
+	require.NoError(n.cluster.t, err)
+	for _, key := range keys {
+		require.NoError(n.cluster.t, n.config.Store.Import([]storage.Item{{Key: key, Data: []byte("damaged")}}))
+	}
+}
+
+// damageTables flips the first byte of every table of the savepoints.
+func (n *testNode) damageTables() {
+	t := n.cluster.t
+	files, err := n.config.Store.PrepareSavepoints()
+	require.NoError(t, err)
+	for _, name := range n.listSavepointFiles() {
+		if strings.HasSuffix(name, ".table") {
+			content, err := files.ReadFile(name)
+			require.NoError(t, err)
+			content[0]++
+			require.NoError(t, files.WriteFile(name, content))
+		}
+	}
+}
+
+func launchWithRecord(t *testing.T, configure func(*Config), options ...genesisOption) *testCluster {
+	c := launchCluster(t, configure, options...)
+	require.NoError(t, c.nodes[0].submitOperation(c.newNamedRecordWrite(1, "name", []byte("value"))).Err)
+	c.waitUntilSaved()
+	return c
+}
+
+func TestVersion4FetchesAChainWithDamagedRecords(t *testing.T) {
+	for name, findDamage := range map[string]func(*testNode){
+		"read": func(n *testNode) {
+			_, _, err := n.readChain(1).ReadRecord([]byte("name"))
+			require.ErrorIs(n.cluster.t, err, engine.ErrChainRefused)
+		},
+		"execution": func(n *testNode) {
+			require.NoError(n.cluster.t, n.cluster.nodes[1].submitOperation(n.cluster.newNamedRecordWrite(1, "other", nil)).Err)
+		},
+		"scrub": func(n *testNode) { require.NoError(n.cluster.t, n.ScrubChains(func(int) error { return nil })) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := launchWithRecord(t, nil)
+			n := c.nodes[0]
+			filter := n.restartWithoutSnapshots()
+			c.waitUntilReady()
+			n.damageRecords(1)
+
+			findDamage(n)
+
+			c.waitUntil("refused chain", func() bool { return n.CheckChain(1) != nil })
+			c.nodes[1].payOtherChains(3 * time.Second)
+			require.ErrorIs(t, n.CheckChain(1), engine.ErrChainRefused)
+			filter.isDropping = false
+			// The chain has a block in most batches, and its checkpoints change during the repair.
+			for deadline := c.Now().Add(virtualTimeout); n.CheckChain(1) != nil; {
+				require.True(t, c.Now().Before(deadline), "no repair: %v", n.CheckChain(1))
+				require.NoError(t, c.nodes[1].submitOperation(c.newTransfer(1, 1, 0)).Err)
+			}
+			value, _, err := n.readChain(1).ReadRecord([]byte("name"))
+			require.NoError(t, err)
+			require.Equal(t, "value", string(value))
+			c.waitUntilSaved()
+			c.requireIntactStores()
+		})
+	}
+}
+
+func TestVersion4ScrubSavesDamagedRowsAndOutcomesFromMemory(t *testing.T) {
+	c := launchCluster(t, nil, func(c *testCluster) { c.committee.Genesis.OutcomeRetention = time.Hour })
+	n, operation := c.nodes[0], c.newNamedRecordWrite(1, "name", []byte("value"))
+	require.NoError(t, n.submitOperation(operation).Err)
+	c.waitUntilSaved()
+	n.restartWithoutSnapshots()
+	c.waitUntilReady()
+	n.damageTables()
+
+	require.NoError(t, n.ScrubChains(func(int) error { return nil }))
+
+	c.waitUntilSaved()
+	c.requireIntactStores()
+	require.True(t, n.submitOperation(operation).Repeated)
+}
+
+func TestVersion4StartsFromDamagedTablesWithItsPeers(t *testing.T) {
+	c := launchWithRecord(t, nil)
+	n := c.nodes[0]
+	n.loop.Stop()
+	n.damageTables()
+
+	n.restartProcess()
+
+	c.waitUntilSaved()
+	c.requireIntactStores()
+}
+
+// The leader and one follower accept any signature, and another is paused. So the vote of the repaired node decides.
+func TestVersion4ExecutesAChainThatIsRepairedBeforeTheVote(t *testing.T) {
+	for name, isForged := range map[string]bool{"valid": false, "forged": true} {
+		t.Run(name, func(t *testing.T) {
+			const payer protocol.ChainID = 1
+			c := launchWithRecord(t, func(config *Config) { config.Options.Consensus.RoundTimeout = 10 * time.Second }, withLeaderTerm(time.Hour))
+			leader, voter := c.findLeaderAndVoter()
+			others := slices.DeleteFunc(slices.Clone(c.nodes), func(n *testNode) bool { return n == leader || n == voter })
+			filter := voter.restartWithoutSnapshots()
+			c.waitUntilReady()
+			voter.damageRecords(payer)
+			require.NoError(t, voter.ScrubChains(func(int) error { return nil }))
+			c.waitUntil("refused chain", func() bool { return !voter.ledger.IsRunning(payer) })
+
+			// A sibling's report suspends the votes, but not the validation.
+			siblings := &voter.recovery.siblings
+			siblings.reports = append(siblings.reports, receivedSiblingReport{siblingReport{state: recovery.StateRefused}, c.Now()})
+			voter.recovery.updateDecision()
+			transfer := c.newTransfer(payer, 2, 0)
+			if isForged {
+				transfer.Signature[0]++
+			}
+			var results map[int]Result
+			for _, n := range []*testNode{others[0], leader} {
+				n.config.AdmitsForgeries = func() bool { return true }
+				results = n.startOperations(transfer)
+			}
+			others[1].loop.Pause()
+			refuseAll := func([]engine.Request) bool { return false }
+			c.waitUntil("validated proposal that excludes the chain", func() bool {
+				hash, isPending := voter.machine.FindPendingVote()
+				return isPending && slices.Contains(voter.ledger.ListExcluded(voter.candidates.byHash[hash].execution, refuseAll), payer)
+			})
+			height := voter.ledger.NextHeight()
+			filter.isDropping = false
+			c.waitUntil("repaired chain", func() bool { return voter.ledger.IsRunning(payer) })
+			require.Zero(t, voter.machine.Status().Position.Round)
+			siblings.reports = siblings.reports[:1]
+			voter.recovery.updateDecision()
+
+			c.RunFor(time.Second)
+			if isForged {
+				require.Equal(t, height, leader.ledger.NextHeight(), "a forged payment was certified")
+			} else {
+				require.Len(t, results, 1)
+				require.NoError(t, results[0].Err)
+				require.EqualValues(t, 999, voter.readChain(payer).State().Balance)
+			}
+		})
+	}
+}
