@@ -41,10 +41,10 @@ type Block struct {
 
 // The bits of a block's flags byte. A field without its bit is zero and omitted.
 const (
-	checkpointFormMask      = 0x03
-	flagConsumed            = 0x04
-	flagOperations          = 0x08
-	flagCongestedSubscriber = 0x10
+	CheckpointFormMask      = 0x03
+	FlagConsumed            = 0x04
+	FlagOperations          = 0x08
+	FlagCongestedSubscriber = 0x10
 )
 
 // IsUnopened reports whether b stands for a chain that is not open.
@@ -72,6 +72,11 @@ func (b *Block) ComputeHash() Hash {
 	return merkle.ComputeHash(b.AppendTo([]byte{tagBlock}))
 }
 
+// ComputeBlockHash is ComputeHash for the encoding of a block that is not of the admin chain.
+func ComputeBlockHash(encoded []byte) Hash {
+	return merkle.ComputeHash(append(append(make([]byte, 0, 512), tagBlock), encoded...))
+}
+
 // ConvertAdminBlock returns the form in which a block of the admin chain is hashed. It is that of
 // the earlier versions, so that one kind of proof, protocol.EpochChange, links all epochs.
 func (b *Block) ConvertAdminBlock() *protocol.Block {
@@ -89,13 +94,13 @@ func (b *Block) ConvertAdminBlock() *protocol.Block {
 func (b *Block) computeFlags() byte {
 	flags := byte(b.Checkpoint)
 	if len(b.Consumed) > 0 {
-		flags |= flagConsumed
+		flags |= FlagConsumed
 	}
 	if len(b.Operations) > 0 {
-		flags |= flagOperations
+		flags |= FlagOperations
 	}
 	if b.HasCongestedSubscriber {
-		flags |= flagCongestedSubscriber
+		flags |= FlagCongestedSubscriber
 	}
 	return flags
 }
@@ -169,18 +174,18 @@ func (b *Block) decodeWithMemory(reader *codec.Reader, memory *blockMemory) {
 		reader.ReadFixed(b.StateHash[:])
 	}
 	flags := reader.ReadUint8()
-	if flags&flagConsumed != 0 {
+	if flags&FlagConsumed != 0 {
 		b.Consumed = memory.consumed.ReadList(reader, protocol.MaxBlockConsumed,
 			func(consumed *Consumed) { consumed.decodeInBlock(reader, b.Chain, memory) })
 	}
-	if flags&flagOperations != 0 {
+	if flags&FlagOperations != 0 {
 		b.Operations = memory.operations.ReadList(reader, protocol.MaxBlockOperations,
 			func(executed *Executed) { executed.decodeInBlock(reader, b.Chain, memory) })
 	}
-	if b.HasCongestedSubscriber = flags&flagCongestedSubscriber != 0; b.HasCongestedSubscriber {
+	if b.HasCongestedSubscriber = flags&FlagCongestedSubscriber != 0; b.HasCongestedSubscriber {
 		b.CongestedSubscriber = protocol.ChainID(reader.ReadUvarint())
 	}
-	if b.Checkpoint = CheckpointForm(flags & checkpointFormMask); b.Checkpoint == CheckpointWithRecord {
+	if b.Checkpoint = CheckpointForm(flags & CheckpointFormMask); b.Checkpoint == CheckpointWithRecord {
 		b.Unfinished.Decode(reader)
 	}
 	if flags != b.computeFlags() || !b.isWellFormed() {
@@ -196,8 +201,8 @@ func (b *Block) isWellFormed() bool {
 				return false
 			}
 		}
-		return b.computeFlags() == flagConsumed && b.Chain != protocol.AdminChain
-	case b.Chain == protocol.AdminChain && b.computeFlags()&^(flagOperations|byte(CheckpointFlag)) != 0:
+		return b.computeFlags() == FlagConsumed && b.Chain != protocol.AdminChain
+	case b.Chain == protocol.AdminChain && b.computeFlags()&^(FlagOperations|byte(CheckpointFlag)) != 0:
 		return false // Its hash would not cover the other fields.
 	case b.Checkpoint == NoCheckpoint:
 		return len(b.Consumed)+len(b.Operations) > 0

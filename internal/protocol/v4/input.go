@@ -34,8 +34,8 @@ func (a Action) String() string {
 
 // The bits beside an encoded action or result. A list without its bit is empty and omitted.
 const (
-	flagSubscribers = 0x80
-	flagPayout      = 0x40
+	FlagSubscribers = 0x80
+	FlagPayout      = 0x40
 )
 
 // Consumed is a message in its recipient's block.
@@ -93,7 +93,7 @@ func (c *Consumed) appendInBlock(buffer []byte) []byte {
 	if len(c.Subscribers) == 0 {
 		return append(buffer, byte(c.Action))
 	}
-	return codec.AppendUvarints(append(buffer, byte(c.Action)|flagSubscribers), c.Subscribers)
+	return codec.AppendUvarints(append(buffer, byte(c.Action)|FlagSubscribers), c.Subscribers)
 }
 
 func (c *Consumed) decodeInBlock(reader *codec.Reader, chain protocol.ChainID, memory *blockMemory) {
@@ -101,8 +101,8 @@ func (c *Consumed) decodeInBlock(reader *codec.Reader, chain protocol.ChainID, m
 	c.decodeSequence(reader)
 	c.decodeFields(reader)
 	action := reader.ReadUint8()
-	c.Action = Action(action &^ flagSubscribers)
-	if action&flagSubscribers != 0 {
+	c.Action = Action(action &^ FlagSubscribers)
+	if action&FlagSubscribers != 0 {
 		c.Subscribers = memory.readSubscribers(reader)
 	}
 	if !c.isActionValid() || len(c.Subscribers) > 0 && c.Action != ActionForward {
@@ -174,9 +174,9 @@ func (e *Executed) appendInBlock(buffer []byte) []byte {
 	buffer = e.Operation.AppendWithoutChain(buffer)
 	switch {
 	case len(e.Subscribers) > 0:
-		return codec.AppendUvarints(append(buffer, byte(e.Result)|flagSubscribers), e.Subscribers)
+		return codec.AppendUvarints(append(buffer, byte(e.Result)|FlagSubscribers), e.Subscribers)
 	case len(e.Payout) > 0:
-		return protocol.AppendLegs(append(buffer, byte(e.Result)|flagPayout), e.Payout)
+		return protocol.AppendLegs(append(buffer, byte(e.Result)|FlagPayout), e.Payout)
 	}
 	return append(buffer, byte(e.Result))
 }
@@ -187,10 +187,10 @@ func (e *Executed) decodeInBlock(reader *codec.Reader, chain protocol.ChainID, m
 	result, kind := reader.ReadUint8(), e.Operation.Kind
 	isValid := true
 	switch result {
-	case byte(protocol.ResultApplied) | flagSubscribers:
+	case byte(protocol.ResultApplied) | FlagSubscribers:
 		e.Result, e.Subscribers = protocol.ResultApplied, memory.readSubscribers(reader)
 		isValid = kind == protocol.OperationPublish
-	case byte(protocol.ResultApplied) | flagPayout:
+	case byte(protocol.ResultApplied) | FlagPayout:
 		e.Result, e.Payout = protocol.ResultApplied, protocol.ReadLegs(reader, &memory.legs)
 		isValid = len(e.Payout) > 0 && (kind == protocol.OperationCaptureHold || kind == protocol.OperationCloseChain)
 	default:

@@ -17,11 +17,11 @@ type Message struct {
 // The bits of the byte that starts a message's fields. A field without its bit is omitted.
 const (
 	messageKindMask = 0x07
-	// flagPayer is set if Payer differs from Sender.
-	flagPayer          = 0x08
-	flagLeg            = 0x10
-	flagFinalRecipient = 0x20
-	flagData           = 0x40
+	// FlagPayer is set if Payer differs from Sender.
+	FlagPayer          = 0x08
+	FlagLeg            = 0x10
+	FlagFinalRecipient = 0x20
+	FlagData           = 0x40
 )
 
 // AppendContent appends m without its Sequence, which is its form in a stream.
@@ -72,16 +72,16 @@ func (m *Message) decodeSequence(reader *codec.Reader) {
 func (m *Message) computeFlags() byte {
 	flags := byte(m.Kind)
 	if m.Payer != m.Sender {
-		flags |= flagPayer
+		flags |= FlagPayer
 	}
 	if m.Leg != 0 {
-		flags |= flagLeg
+		flags |= FlagLeg
 	}
 	if m.HasFinalRecipient {
-		flags |= flagFinalRecipient
+		flags |= FlagFinalRecipient
 	}
 	if len(m.Data) > 0 {
-		flags |= flagData
+		flags |= FlagData
 	}
 	return flags
 }
@@ -92,16 +92,16 @@ func (m *Message) appendFields(buffer []byte) []byte {
 	buffer = codec.AppendUvarint(append(buffer, flags), m.Sender)
 	buffer = append(codec.AppendUvarint(buffer, m.BlockHeight), m.OperationID[:]...)
 	buffer = codec.AppendUvarint(buffer, m.Amount)
-	if flags&flagPayer != 0 {
+	if flags&FlagPayer != 0 {
 		buffer = codec.AppendUvarint(buffer, m.Payer)
 	}
-	if flags&flagLeg != 0 {
+	if flags&FlagLeg != 0 {
 		buffer = codec.AppendUvarint(buffer, m.Leg)
 	}
-	if flags&flagFinalRecipient != 0 {
+	if flags&FlagFinalRecipient != 0 {
 		buffer = codec.AppendUvarint(buffer, m.FinalRecipient)
 	}
-	if flags&flagData != 0 {
+	if flags&FlagData != 0 {
 		buffer = codec.AppendBytes(buffer, m.Data)
 	}
 	return buffer
@@ -111,23 +111,23 @@ func (m *Message) decodeFields(reader *codec.Reader) {
 	flags := reader.ReadUint8()
 	m.Message = protocol.Message{
 		Sequence: m.Sequence, Recipient: m.Recipient,
-		Kind: protocol.MessageKind(flags & messageKindMask), HasFinalRecipient: flags&flagFinalRecipient != 0,
+		Kind: protocol.MessageKind(flags & messageKindMask), HasFinalRecipient: flags&FlagFinalRecipient != 0,
 	}
 	m.Sender = protocol.ChainID(reader.ReadUvarint())
 	m.BlockHeight = protocol.BlockHeight(reader.ReadUvarint())
 	reader.ReadFixed(m.OperationID[:])
 	m.Amount = protocol.Amount(reader.ReadUvarint())
 	m.Payer = m.Sender
-	if flags&flagPayer != 0 {
+	if flags&FlagPayer != 0 {
 		m.Payer = protocol.ChainID(reader.ReadUvarint())
 	}
-	if flags&flagLeg != 0 {
+	if flags&FlagLeg != 0 {
 		m.Leg = codec.ReadUnsigned[uint16](reader)
 	}
 	if m.HasFinalRecipient {
 		m.FinalRecipient = protocol.ChainID(reader.ReadUvarint())
 	}
-	if flags&flagData != 0 {
+	if flags&FlagData != 0 {
 		m.Data = reader.ReadBytes(protocol.MaxEventBytes)
 	}
 	if m.Kind < protocol.MessageCredit || m.Kind > protocol.MessageUnsubscribe || flags != m.computeFlags() {

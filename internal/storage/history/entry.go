@@ -26,6 +26,7 @@ func (d Direction) IsOrigin() bool { return d == Paid || d == Executed }
 type Entry struct {
 	Timestamp   protocol.Timestamp
 	BatchHeight protocol.BatchHeight
+	// BlockHeight is 0 for a credit to a chain that is not open, and for its refund. The two change no balance together.
 	BlockHeight protocol.BlockHeight
 	Direction   Direction
 	Message     protocol.Message

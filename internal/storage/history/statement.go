@@ -134,8 +134,9 @@ func (s *Statement) addTailEntries(latest protocol.BatchHeight) error {
 	return err
 }
 
-// VisitEntries is Reader.VisitEntries for the statement's entries before to.
+// VisitEntries is Reader.VisitEntries for the statement's entries before to. It omits the credits
+// that the partition has refunded before the chain was open, which are in no block of the chain.
 func (s *Statement) VisitEntries(to protocol.Timestamp, visit func(*Entry) bool) error {
 	mayHaveBlock := func(height protocol.BatchHeight) bool { return height < s.tailStart || s.hasBlock[height] }
-	return s.reader.visitPeriod(s.chain, s.from, to, mayHaveBlock, visit)
+	return s.reader.visitPeriod(s.chain, s.from, to, mayHaveBlock, func(entry *Entry) bool { return entry.BlockHeight == 0 || visit(entry) })
 }

@@ -41,9 +41,18 @@ const (
 	columnCount
 )
 
+// Version 4 has other fields for some of the columns.
+const (
+	columnBlockFlags       = columnCheckpoints
+	columnRangeNumbers     = columnCheckpointHashes
+	columnStreamPartitions = columnAckSenders
+	columnAckHeights       = columnAckRecipients
+	columnStreamLengths    = columnAckSequences
+)
+
 // columnCoder splits bodies into columns, or joins them again. Each move method takes one field from
 // the source, which is the body or a column, writes it to the other side and returns its value. So one
-// description of the body, in columns_body.go, serves both directions. A column holds a value's
+// description of each body format serves both directions. A column holds a value's
 // difference from a prediction. A wrong prediction costs space and nothing else.
 type columnCoder struct {
 	isDecoding bool
@@ -61,20 +70,28 @@ func newColumnCoder(isDecoding bool) *columnCoder {
 	return &columnCoder{isDecoding: isDecoding, bodyModel: bodyModel{chains: map[uint64]*chainModel{}}}
 }
 
-func (c *columnCoder) encodeBatch(height protocol.BatchHeight, batch storage.LoggedBatch) error {
+func (c *columnCoder) encodeBatch(batch storage.LoggedBatch) error {
+	certificate, err := codec.Decode[protocol.Certificate](batch.Certificate)
+	if err != nil {
+		return err
+	}
 	c.columns[columnCertificates] = codec.AppendCount(codec.AppendBytes(c.columns[columnCertificates], batch.Certificate), len(batch.Body))
 	c.input = codec.NewReader(batch.Body)
-	c.moveBody(uint64(height), len(batch.Body))
+	c.moveBody(&certificate.Header, len(batch.Body))
 	return c.input.Finish()
 }
 
-// decodeBatch returns a batch that the caller must verify.
-func (c *columnCoder) decodeBatch(height protocol.BatchHeight) storage.LoggedBatch {
+// decodeBatch returns a batch that the caller must verify, or the error of its certificate.
+func (c *columnCoder) decodeBatch() (storage.LoggedBatch, *protocol.Certificate, error) {
 	reader := c.readers[columnCertificates]
-	certificate, bodyBytes := reader.ReadBytes(maxSegmentBytes), int(min(reader.ReadUvarint(), protocol.MaxBodyBytes))
+	encoded, bodyBytes := reader.ReadBytes(maxSegmentBytes), int(min(reader.ReadUvarint(), protocol.MaxBodyBytes))
+	certificate, err := codec.Decode[protocol.Certificate](encoded)
+	if err != nil {
+		return storage.LoggedBatch{}, nil, err
+	}
 	c.output, c.outputLimit = make([]byte, 0, bodyBytes), bodyBytes
-	c.moveBody(uint64(height), bodyBytes)
-	return storage.LoggedBatch{Certificate: certificate, Body: c.output}
+	c.moveBody(&certificate.Header, bodyBytes)
+	return storage.LoggedBatch{Certificate: encoded, Body: c.output}, certificate, nil
 }
 
 func (c *columnCoder) getSource(from column) *codec.Reader {
@@ -155,12 +172,30 @@ func (c *columnCoder) moveValue(to column, decode func(*codec.Reader)) {
 	c.moveBytes(to, probe.Offset()-c.getSource(to).Offset(), nil)
 }
 
-// moveChoice stores a decision that the encoder takes from the rest of the input, and that is not part of the body.
-func (c *columnCoder) moveChoice(decide func(rest codec.Reader) bool) bool {
-	if c.isDecoding {
-		return c.readers[columnFlags].ReadBool()
+// moveByte returns 0 if the source has ended.
+func (c *columnCoder) moveByte(to column) byte {
+	if moved := c.moveBytes(to, 1, nil); len(moved) > 0 {
+		return moved[0]
 	}
-	choice := decide(*c.input)
-	c.columns[columnFlags] = codec.AppendBool(c.columns[columnFlags], choice)
-	return choice
+	return 0
+}
+
+// moveSelection stores a number that the encoder takes from the rest of the input, and that is not part of the body.
+func (c *columnCoder) moveSelection(to column, selectNumber func(rest codec.Reader) uint64) uint64 {
+	if c.isDecoding {
+		return c.readers[to].ReadUvarint()
+	}
+	number := selectNumber(*c.input)
+	c.columns[to] = binary.AppendUvarint(c.columns[to], number)
+	return number
+}
+
+// moveChoice is moveSelection for a decision.
+func (c *columnCoder) moveChoice(decide func(rest codec.Reader) bool) bool {
+	return c.moveSelection(columnFlags, func(rest codec.Reader) uint64 {
+		if decide(rest) {
+			return 1
+		}
+		return 0
+	}) != 0
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 )
 
 // idTimeBytes is the length of the timestamp at the start of an operation ID.
@@ -17,6 +18,9 @@ type bodyModel struct {
 	// credits holds the messages that the current block is expected to send, and acks those of the batch.
 	credits []creditModel
 	acks    []protocol.Ack
+	// From version 4 on, arrivals holds the incoming ranges of the current batch.
+	arrivals []v4.Range
+	streams  [protocol.MaxPartitions]streamModel
 }
 
 // chainModel describes the latest block of a chain in the segment.
@@ -30,8 +34,18 @@ type creditModel struct {
 	recipient, payer, leg, amount, finalRecipient uint64
 }
 
-// moveBody follows protocol.DecodeBody.
-func (c *columnCoder) moveBody(batchHeight uint64, bodyBytes int) {
+// moveBody moves the body of header, whose version selects the format. So one segment can span an upgrade.
+func (c *columnCoder) moveBody(header *protocol.Header, bodyBytes int) {
+	if header.HasVersion(protocol.Version4) {
+		c.moveVersion4Body(uint64(header.Height))
+	} else {
+		c.moveVersion1Body(uint64(header.Height))
+	}
+	c.moveBytes(columnOther, bodyBytes-c.getOffset(), nil)
+}
+
+// moveVersion1Body follows protocol.DecodeBody, which decodes versions 1 to 3.
+func (c *columnCoder) moveVersion1Body(batchHeight uint64) {
 	var sender uint64
 	c.moveList(func(int) {
 		sender = c.moveDifference(columnAckSenders, sender)
@@ -61,7 +75,6 @@ func (c *columnCoder) moveBody(batchHeight uint64, bodyBytes int) {
 			acks = acks[1:]
 		}
 	})
-	c.moveBytes(columnOther, bodyBytes-c.getOffset(), nil)
 }
 
 func (c *columnCoder) moveList(moveItem func(index int)) {
@@ -138,23 +151,35 @@ func (c *columnCoder) moveOperation(chain uint64) {
 	creditCount := len(c.credits)
 	if isTransfer {
 		c.moveDifference(columnPredictedNumbers, chain)
-		id := c.moveNewID()
-		c.moveDifference(columnPredictedNumbers, uint64(protocol.OperationTransfer))
-		c.moveList(func(index int) {
-			credit := creditModel{id: id, payer: chain, leg: uint64(index), recipient: c.moveNumber(columnRecipients), amount: c.moveNumber(columnAmounts)}
-			if hasVia := c.moveNumber(columnFlags) != 0; hasVia {
-				credit.finalRecipient, credit.recipient = credit.recipient, c.moveNumber(columnRecipients)
-			}
-			c.moveText()
-			c.credits = append(c.credits, credit)
-		})
-		c.moveBytes(columnRandom, len(protocol.Signature{}), nil)
+		c.moveTransfer(chain)
 	} else {
 		c.moveValue(columnOther, func(reader *codec.Reader) { new(protocol.Operation).Decode(reader) })
 	}
 	if result := c.moveDifference(columnPredictedNumbers, uint64(protocol.ResultApplied)); result != uint64(protocol.ResultApplied) {
 		c.credits = c.credits[:creditCount]
 	}
+}
+
+// moveTransfer moves a transfer of payer from its ID to its signature, and adds its legs to credits.
+func (c *columnCoder) moveTransfer(payer uint64) {
+	id := c.moveNewID()
+	c.moveDifference(columnPredictedNumbers, uint64(protocol.OperationTransfer))
+	c.moveList(func(index int) {
+		credit := c.moveLeg()
+		credit.id, credit.payer = id, payer
+		credit.leg = uint64(index)
+		c.credits = append(c.credits, credit)
+	})
+	c.moveBytes(columnRandom, len(protocol.Signature{}), nil)
+}
+
+func (c *columnCoder) moveLeg() creditModel {
+	credit := creditModel{recipient: c.moveNumber(columnRecipients), amount: c.moveNumber(columnAmounts)}
+	if hasVia := c.moveNumber(columnFlags) != 0; hasVia {
+		credit.finalRecipient, credit.recipient = credit.recipient, c.moveNumber(columnRecipients)
+	}
+	c.moveText()
+	return credit
 }
 
 func (c *columnCoder) moveOutgoing(chain uint64, index int) {

@@ -53,7 +53,7 @@ func (s *Segment) GetHeader(height protocol.BatchHeight) *protocol.Header {
 func encodeSegment(first protocol.BatchHeight, batches []storage.LoggedBatch) ([]byte, error) {
 	coder := newColumnCoder(false)
 	for index, batch := range batches {
-		if err := coder.encodeBatch(first+protocol.BatchHeight(index), batch); err != nil {
+		if err := coder.encodeBatch(batch); err != nil {
 			return nil, fmt.Errorf("encode batch %d: %w", first+protocol.BatchHeight(index), err)
 		}
 	}
@@ -99,8 +99,7 @@ func decodeSegment(object []byte, partition protocol.PartitionID, heights protoc
 		coder.readers[index] = codec.NewReader(content)
 	}
 	for height := heights.First; height <= heights.Last; height++ {
-		batch := coder.decodeBatch(height)
-		certificate, err := codec.Decode[protocol.Certificate](batch.Certificate)
+		batch, certificate, err := coder.decodeBatch()
 		if err != nil {
 			return nil, fmt.Errorf("certificate %d: %w", height, err)
 		}

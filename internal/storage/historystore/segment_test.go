@@ -54,20 +54,31 @@ func drawBody(t *rapid.T) *protocol.Body {
 	return &protocol.Body{IncomingAcks: acks.Draw(t, "incoming"), Blocks: blocks.Draw(t, "blocks"), Checkpoints: blocks.Draw(t, "checkpoints"), EmittedAcks: acks.Draw(t, "emitted")}
 }
 
+// One segment has bodies of both formats, as after an upgrade.
 func TestColumnsRestoreEveryBody(t *testing.T) {
 	network := &protocol.Network{Parameters: protocol.DefaultParameters()}
 	rapid.Check(t, func(t *rapid.T) {
 		encoder, decoder := newColumnCoder(false), newColumnCoder(true)
 		var batches []storage.LoggedBatch
-		for index, body := range rapid.SliceOfN(rapid.Custom(drawBody), 1, 4).Draw(t, "bodies") {
-			batches = append(batches, storage.LoggedBatch{Certificate: []byte{byte(index)}, Body: body.Summarize(network).Encoded})
-			require.NoError(t, encoder.encodeBatch(protocol.BatchHeight(index+1), batches[index]))
+		addBatch := func(version uint32, body []byte) {
+			header := protocol.Header{Height: protocol.BatchHeight(len(batches) + 1), ProtocolVersion: version}
+			batch := storage.LoggedBatch{Certificate: codec.Encode(&protocol.Certificate{Header: header, Phase: protocol.PhaseCommit}), Body: body}
+			require.NoError(t, encoder.encodeBatch(batch))
+			batches = append(batches, batch)
+		}
+		for _, body := range rapid.SliceOfN(rapid.Custom(drawBody), 0, 4).Draw(t, "bodies") {
+			addBatch(protocol.Version3, body.Summarize(network).Encoded)
+		}
+		for _, body := range rapid.SliceOfN(rapid.Custom(drawVersion4Body), 0, 4).Draw(t, "bodies of version 4") {
+			addBatch(protocol.Version4, body)
 		}
 		for index, content := range encoder.columns {
 			decoder.readers[index] = codec.NewReader(content)
 		}
-		for index, expected := range batches {
-			require.Equal(t, expected, decoder.decodeBatch(protocol.BatchHeight(index+1)))
+		for _, expected := range batches {
+			decoded, _, err := decoder.decodeBatch()
+			require.NoError(t, err)
+			require.Equal(t, expected, decoded)
 		}
 	})
 }
@@ -78,8 +89,14 @@ var storedHeights = protocol.BatchRange{First: 57, Last: 106}
 func TestStoredFormatDoesNotChange(t *testing.T) {
 	object, err := os.ReadFile("testdata/format-1.segment")
 	require.NoError(t, err)
-	_, err = decodeSegment(object, 0, storedHeights)
+	segment, err := decodeSegment(object, 0, storedHeights)
 	require.NoError(t, err)
+	// Archives of different releases must write the same columns.
+	expected, err := decompressColumns(object)
+	require.NoError(t, err)
+	encoded, err := decompressColumns(encodeBatches(t, segment.Batches))
+	require.NoError(t, err)
+	require.Equal(t, expected, encoded)
 }
 
 func FuzzDecodeSegment(f *testing.F) {
@@ -116,7 +133,9 @@ func TestDamagedCountDoesNotExpandABodyToTheSizeLimit(t *testing.T) {
 			coder.readers[index] = codec.NewReader(content)
 		}
 		for height := storedHeights.First; height <= storedHeights.Last; height++ {
-			require.Less(t, len(coder.decodeBatch(height).Body), 1<<20, "batch %d after damage at offset %d", height, offset)
+			batch, _, err := coder.decodeBatch()
+			require.NoError(t, err)
+			require.Less(t, len(batch.Body), 1<<20, "batch %d after damage at offset %d", height, offset)
 		}
 	}
 }

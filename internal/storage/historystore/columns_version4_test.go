@@ -1,0 +1,210 @@
+package historystore
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
+	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
+	"github.com/corvane-pay/cairn/internal/storage"
+)
+
+// drawVersion4Body is drawBody for version 4. It returns the encoding.
+func drawVersion4Body(t *rapid.T) []byte {
+	numbers := rapid.OneOf(rapid.Uint64Range(0, 3), rapid.Uint64())
+	drawNumber := func() uint64 { return numbers.Draw(t, "number") }
+	drawChain := func() protocol.ChainID { return protocol.ChainID(drawNumber()) }
+	drawHash := func() protocol.Hash { return protocol.Hash{byte(drawNumber()), 31: 1} }
+	drawID := func() protocol.OperationID {
+		return protocol.ComposeOperationID(protocol.Timestamp(drawNumber()), [16]byte{15: byte(drawNumber())})
+	}
+	drawChains := func() []protocol.ChainID { return []protocol.ChainID{1, 300}[:drawNumber()%3] }
+	drawText := func() []byte { return []byte("order")[:drawNumber()%3] }
+	drawLegs := func() (legs []protocol.Leg) {
+		for range drawNumber() % 3 {
+			legs = append(legs, protocol.Leg{Recipient: drawChain(), HasVia: drawNumber() == 1, Via: drawChain(), Reference: drawText()})
+		}
+		return legs
+	}
+	drawMessage := func() v4.Message {
+		return v4.Message{BlockHeight: protocol.BlockHeight(drawNumber()), Message: protocol.Message{
+			Sender: drawChain(), Recipient: drawChain(), Sequence: protocol.Sequence(drawNumber()), OperationID: drawID(), Payer: drawChain(),
+			Kind: protocol.MessageKind(1 + drawNumber()%5), Amount: protocol.Amount(drawNumber()), Leg: uint16(drawNumber()),
+			HasFinalRecipient: drawNumber() == 1, FinalRecipient: drawChain(), Data: drawText(),
+		}}
+	}
+	drawRange := func() v4.Range {
+		return v4.Range{Partition: protocol.PartitionID(drawNumber() % 3), Start: drawNumber(), Count: drawNumber()}
+	}
+	drawExecuted := func() v4.Executed {
+		kinds := []protocol.OperationKind{protocol.OperationTransfer, protocol.OperationPublish, protocol.OperationCloseChain}
+		operation := protocol.Operation{ID: drawID(), Kind: kinds[drawNumber()%3], Legs: drawLegs(), Value: drawText(), Signature: protocol.Signature{1}}
+		if drawNumber() == 1 {
+			operation.Idempotency = &protocol.Idempotency{Key: []byte("key")}
+		}
+		return v4.Executed{Operation: operation, Result: protocol.Result(1 + drawNumber()%2), Subscribers: drawChains(), Payout: drawLegs()}
+	}
+	batch := new(v4.Batch)
+	for range drawNumber() % 4 {
+		batch.Acks = append(batch.Acks, v4.Ack{
+			Partition: protocol.PartitionID(drawNumber() % 3), Height: protocol.BatchHeight(drawNumber()), Length: drawNumber(), Bytes: drawNumber(),
+			Peaks: []v4.Hash{drawHash(), drawHash()}[:drawNumber()%3], Congestion: v4.Congestion{Recipients: drawChains(), Publishers: drawChains()},
+		})
+		batch.Incoming, batch.Outgoing = append(batch.Incoming, drawRange()), append(batch.Outgoing, drawRange())
+		batch.Parked = append(batch.Parked, drawMessage())
+	}
+	for range drawNumber() % 5 {
+		block := v4.Block{
+			Chain: drawChain(), Height: protocol.BlockHeight(drawNumber()), PreviousBatch: protocol.BatchHeight(drawNumber()),
+			Previous: drawHash(), StateHash: drawHash(), HasCongestedSubscriber: drawNumber() == 1, CongestedSubscriber: drawChain(),
+			Checkpoint: v4.CheckpointForm(drawNumber() % 3), Unfinished: v4.UnfinishedRef{Count: drawNumber(), Root: drawHash()},
+		}
+		for range drawNumber() % 3 {
+			block.Consumed = append(block.Consumed, v4.Consumed{Message: drawMessage(), Action: v4.Action(1 + drawNumber()%4), Subscribers: drawChains()})
+		}
+		for range drawNumber() % 3 {
+			block.Operations = append(block.Operations, drawExecuted())
+		}
+		batch.Blocks = append(batch.Blocks, block)
+	}
+	batch.Encode(nil)
+	return batch.Encoded
+}
+
+// coldHistory generates the batches of one partition of an old network with 40 validators, in which each payment
+// is between two accounts that have random 64-bit IDs, and that have had no block for weeks.
+type coldHistory struct {
+	*rand.Rand
+	partitionCount, paymentsPerBatch int
+	header                           protocol.Header
+	streamLengths                    []uint64
+}
+
+func newColdHistory(partitionCount, paymentsPerBatch int) *coldHistory {
+	const threeYearsOfBatches = 3 * 365 * 86_400 * 20
+	h := &coldHistory{Rand: rand.New(rand.NewPCG(1, 2)), partitionCount: partitionCount, paymentsPerBatch: paymentsPerBatch}
+	h.header = protocol.Header{Height: threeYearsOfBatches, Timestamp: protocoltest.GenesisTime, ProtocolVersion: protocol.Version4}
+	for range partitionCount {
+		h.streamLengths = append(h.streamLengths, 1<<33+h.Uint64N(1<<33))
+	}
+	return h
+}
+
+func (h *coldHistory) drawHash() (hash protocol.Hash) {
+	for offset := 0; offset < len(hash); offset += 8 {
+		binary.LittleEndian.PutUint64(hash[offset:], h.Uint64())
+	}
+	return hash
+}
+
+func (h *coldHistory) drawSignature() protocol.Signature {
+	first, second := h.drawHash(), h.drawHash()
+	return protocol.Signature(append(first[:], second[:]...))
+}
+
+func (h *coldHistory) drawID() protocol.OperationID {
+	entropy := h.drawHash()
+	return protocol.ComposeOperationID(h.header.Timestamp-protocol.Timestamp(h.IntN(300)), [16]byte(entropy[:]))
+}
+
+func (h *coldHistory) drawBlock() v4.Block {
+	return v4.Block{
+		Chain: protocol.ChainID(h.Uint64()), Height: protocol.BlockHeight(1 + h.IntN(1000)), Checkpoint: v4.CheckpointFlag,
+		PreviousBatch: h.header.Height - protocol.BatchHeight(h.IntN(100_000_000)), Previous: h.drawHash(), StateHash: h.drawHash(),
+	}
+}
+
+// addStream adds the ranges of one peer partition, and the blocks of its share of the payments. Every fourth batch has acks.
+func (h *coldHistory) addStream(body *v4.Body, peer protocol.PartitionID) {
+	start, count := h.streamLengths[peer], uint64((h.paymentsPerBatch+int(peer))/h.partitionCount)
+	h.streamLengths[peer] += count
+	body.Incoming = append(body.Incoming, v4.Range{Partition: peer, Start: start, Count: count})
+	body.Outgoing = append(body.Outgoing, v4.Range{Partition: peer, Start: start, Count: count})
+	if h.header.Height%4 == 0 {
+		peaks := []v4.Hash{h.drawHash(), h.drawHash(), h.drawHash(), h.drawHash()}
+		body.Acks = append(body.Acks, v4.Ack{Partition: peer, Height: h.header.Height, Length: start, Bytes: 42*start + h.Uint64N(40), Peaks: peaks})
+	}
+	for offset := range count {
+		payer, recipient := h.drawBlock(), h.drawBlock()
+		leg := protocol.Leg{Recipient: protocol.ChainID(h.Uint64()), Amount: protocol.Amount(1 + h.IntN(10_000))}
+		payer.Operations = []v4.Executed{{Result: protocol.ResultApplied, Operation: protocol.Operation{
+			ID: h.drawID(), Kind: protocol.OperationTransfer, Legs: []protocol.Leg{leg}, Signature: h.drawSignature(),
+		}}}
+		sender := protocol.ChainID(h.Uint64())
+		recipient.Consumed = []v4.Consumed{{Action: v4.ActionAccept, Message: v4.Message{
+			BlockHeight: protocol.BlockHeight(1 + h.IntN(1000)),
+			Message: protocol.Message{
+				Sender: sender, Payer: sender, Sequence: protocol.Sequence(start + offset + 1), Kind: protocol.MessageCredit,
+				OperationID: h.drawID(), Amount: protocol.Amount(1 + h.IntN(10_000)),
+			},
+		}}}
+		body.Blocks = append(body.Blocks, payer, recipient)
+	}
+}
+
+func (h *coldHistory) generateBatch() storage.LoggedBatch {
+	const quorum = 27
+	header, batch := &h.header, new(v4.Batch)
+	header.Parent = header.ComputeHash()
+	header.Height++
+	header.Timestamp += 50
+	for peer := range protocol.PartitionID(h.partitionCount) {
+		h.addStream(&batch.Body, peer)
+	}
+	slices.SortFunc(batch.Blocks, func(a, b v4.Block) int { return cmp.Compare(a.Chain, b.Chain) })
+	batch.Encode(nil)
+	header.BodyHash, header.BlocksRoot = batch.BodyHash, batch.BlocksRoot
+	for _, hash := range []*protocol.Hash{&header.MessagesRoot, &header.PaymentsRoot, &header.StateHash, &header.ManifestRoot.Hash} {
+		*hash = h.drawHash()
+	}
+	certificate := &protocol.Certificate{Header: *header, Phase: protocol.PhaseCommit}
+	for member := range protocol.MemberIndex(quorum) {
+		certificate.Votes = append(certificate.Votes, protocol.Vote{Member: member, Signature: h.drawSignature()})
+	}
+	return storage.LoggedBatch{Certificate: codec.Encode(certificate), Body: batch.Encoded}
+}
+
+// measureSegment returns the bytes per payment of batchCount batches, as they are certified and in a segment.
+func (h *coldHistory) measureSegment(t testing.TB, batchCount int) (certifiedBytes, storedBytes float64) {
+	heights := protocol.BatchRange{First: h.header.Height + 1, Last: h.header.Height + protocol.BatchHeight(batchCount)}
+	var batches []storage.LoggedBatch
+	for index := range batchCount {
+		batches = append(batches, h.generateBatch())
+		certifiedBytes += float64(len(batches[index].Certificate) + len(batches[index].Body))
+	}
+	object, err := encodeSegment(heights.First, batches)
+	require.NoError(t, err)
+	segment, err := decodeSegment(object, 0, heights)
+	require.NoError(t, err)
+	require.Equal(t, batches, segment.Batches)
+	paymentCount := float64(batchCount * h.paymentsPerBatch)
+	return certifiedBytes / paymentCount, float64(len(object)) / paymentCount
+}
+
+// The batches are those of 30,000 payments/s in 6 partitions.
+func TestPaymentBetweenColdAccountsTakesAtMost300Bytes(t *testing.T) {
+	_, storedBytes := newColdHistory(6, 250).measureSegment(t, 20)
+	require.LessOrEqual(t, storedBytes, 300.0)
+}
+
+// BenchmarkColdSegment generates, encodes and decodes a full segment of a network with 30,000 payments/s.
+func BenchmarkColdSegment(b *testing.B) {
+	for name, partitionCount := range map[string]int{"6-partitions": 6, "24-partitions": 24} {
+		b.Run(name, func(b *testing.B) {
+			paymentsPerBatch := 1500 / partitionCount
+			for b.Loop() {
+				certifiedBytes, storedBytes := newColdHistory(partitionCount, paymentsPerBatch).measureSegment(b, 25_000/paymentsPerBatch)
+				b.ReportMetric(certifiedBytes, "certified-bytes/payment")
+				b.ReportMetric(storedBytes, "stored-bytes/payment")
+			}
+		})
+	}
+}
