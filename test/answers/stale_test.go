@@ -150,6 +150,21 @@ func TestReadIsNotBelowABlockThatAnotherNodeOfTheValidatorHasPassedOn(t *testing
 		require.ErrorIs(t, failure, client.ErrNotReady)
 		n.RequireOtherNodes(node, failure)
 	}
+
+	// A restart loses the floor. The host must then answer nothing below it.
+	require.NoError(t, n.Kill(n.ctx, []localnet.Node{host}))
+	require.NoError(t, n.Start(n.ctx, []localnet.Node{host}))
+	var response *cairnv1.GetChainResponse
+	// The node that is still cut off gets time to load its disk.
+	for healTime := time.Now().Add(2 * time.Second); response == nil; {
+		require.NoError(t, n.ctx.Err())
+		if !healTime.IsZero() && time.Now().After(healTime) {
+			require.NoError(t, n.UpdateFaults(n.ctx, n.ListNodes(), func(settings *fault.Settings) { *settings = fault.Settings{} }))
+			healTime = time.Time{}
+		}
+		response, _ = n.readChain(host, id, &cairnv1.ReadOptions{AllowStale: true})
+	}
+	require.GreaterOrEqual(t, response.Position.BatchHeight, uint64(written.BatchHeight))
 }
 
 func TestNodeRefusesAChainThatItsValidatorsHostHasStopped(t *testing.T) {

@@ -87,7 +87,7 @@ func (s *faultScheduler) connectValidator(index int) cairnv1.CairnServiceClient 
 }
 
 // checkRefundByStoppedChain pays via chain id, which refunds because it is no relay. The validator on
-// which that chain is stopped can learn this only from another one's block, and must otherwise name other nodes.
+// which that chain is stopped can learn this only from another one's block, or must name a node that answers.
 func (s *faultScheduler) checkRefundByStoppedChain(id client.ChainID, stopped, running cairnv1.CairnServiceClient) {
 	var query *cairnv1.CreditQuery
 	for ctx := s.NewContext(); query == nil; {
@@ -99,14 +99,24 @@ func (s *faultScheduler) checkRefundByStoppedChain(id client.ChainID, stopped, r
 		}
 	}
 	query.Retry = true
-	waitForRefund := func(service cairnv1.CairnServiceClient, acceptsOtherNodes bool) {
+	request := &cairnv1.WaitCreditsRequest{Queries: []*cairnv1.CreditQuery{query}}
+	waitForRefund := func(service cairnv1.CairnServiceClient, followsOtherNodes bool) {
+		var result *cairnv1.CreditResult
 		require.EventuallyWithT(s.t, func(c *assert.CollectT) {
-			response, err := service.WaitCredits(s.NewContext(), &cairnv1.WaitCreditsRequest{Queries: []*cairnv1.CreditQuery{query}})
+			response, err := service.WaitCredits(s.NewContext(), request)
 			require.NoError(c, err)
-			result := response.Results[0]
-			require.True(c, result.Error == nil || acceptsOtherNodes && len(result.Error.OtherNodes) > 0, "refund by chain %d: %v", id, result)
-			assert.True(s.t, result.Error != nil || result.Status == cairnv1.Status_STATUS_REFUNDED, "refund by chain %d: %v", id, result)
+			result = response.Results[0]
+			for _, other := range result.Error.GetOtherNodes() {
+				if !followsOtherNodes || result.Error == nil {
+					break
+				}
+				if response, err := s.client.ConnectNode(client.Node{Address: other.Address}).WaitCredits(s.NewContext(), request); err == nil {
+					result = response.Results[0]
+				}
+			}
+			require.Nil(c, result.Error, "refund by chain %d", id)
 		}, harness.Timeout, pollInterval)
+		require.Equal(s.t, cairnv1.Status_STATUS_REFUNDED, result.Status, "refund by chain %d", id)
 	}
 	waitForRefund(running, false)
 	waitForRefund(stopped, true)
