@@ -26,6 +26,9 @@ func (c *Client) ConfirmSubscription(ctx context.Context, subscriber, publisher 
 		return fmt.Errorf("wait until chain %d has consumed the subscription of chain %d: %w", publisher, subscriber, err)
 	}
 	state, err := c.GetChain(ctx, publisher, ReadOptions{})
+	if errors.Is(err, ErrUnknownChain) { // From protocol version 4 on, a message does not create its recipient.
+		return fmt.Errorf("chain %d is %w to chain %d, which has not been opened", subscriber, ErrNotSubscribed, publisher)
+	}
 	if err != nil {
 		return fmt.Errorf("read the subscribers of chain %d: %w", publisher, err)
 	}

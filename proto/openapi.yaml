@@ -850,7 +850,10 @@ components:
           items:
             $ref: '#/components/schemas/cairn.v1.Block'
           title: blocks
-          description: The ordinary blocks, then the checkpoint blocks, each sorted by chain.
+          description: |-
+            The ordinary blocks, then the checkpoint blocks, each sorted by chain. From protocol
+             version 4 on, they are one sorted list, and the lists of acks are empty. A block of
+             height 0 then holds what the partition has refunded for a chain that is not open.
         emittedAcks:
           type: array
           items:
@@ -960,12 +963,15 @@ components:
           items:
             $ref: '#/components/schemas/cairn.v1.Message'
           title: outgoing
+          description: |-
+            From protocol version 4 on, the block's hash does not cover their sequence
+             numbers, which are 0 in a block that was decoded from a proof.
         stateHash:
           type: string
           title: state_hash
         checkpoint:
           title: checkpoint
-          description: Set on a checkpoint block, which has no messages or operations.
+          description: Set on a checkpoint block. Before protocol version 4, that has no messages or operations.
           $ref: '#/components/schemas/cairn.v1.Checkpoint'
       title: Block
       additionalProperties: false
@@ -1147,11 +1153,20 @@ components:
         leg:
           type: integer
           title: leg
+        via:
+          type:
+            - integer
+            - string
+            - "null"
+          title: via
+          format: int64
+          description: 'With recipient: the relay of the transfer that ChannelState.backpressure concerns.'
       title: ChannelQuery
       additionalProperties: false
       description: |-
         ChannelQuery asks about the channels from sender to chain and from chain to
-         recipient.
+         recipient. From protocol version 4 on, a sequence number is a position in the
+         stream between the chains' partitions, which other chains share.
     cairn.v1.ChannelState:
       type: object
       properties:
@@ -1168,28 +1183,33 @@ components:
             - string
           title: last_refund_ms
           format: int64
-          description: When the chain, as a placeholder, last refunded sender; 0 if it never did.
+          description: |-
+            When the chain, as a placeholder, last refunded sender; 0 if it never did.
+             From version 4 on, with sender and operation_id: the latest time at which it
+             may have refunded the credit without credit_refunded being set.
         outboxMessages:
           type:
             - integer
             - string
           title: outbox_messages
           format: int64
-          description: The size of the chain's whole outbox.
+          description: |-
+            The size of the chain's whole outbox. From version 4 on, it is 0, as are the
+             backlogs and the counts of events: see GetChain and ListOutbox.
         received:
           type:
             - integer
             - string
           title: received
           format: int64
-          description: The last sequence number consumed from sender.
+          description: The chain has consumed every message of sender up to this sequence number.
         sent:
           type:
             - integer
             - string
           title: sent
           format: int64
-          description: The last sequence number sent to recipient.
+          description: The last sequence number sent to recipient or, from version 4 on, to its partition.
         backlog:
           type:
             - integer
@@ -1231,6 +1251,46 @@ components:
           description: |-
             With subscriber_backlog: how many of outbox_messages wait for subscribers that have
              acknowledged nothing for 4 s, and fit the node's memory for them. It is 0 until the relay is congested.
+        parkedMessages:
+          type:
+            - integer
+            - string
+          title: parked_messages
+          format: int64
+          description: |-
+            The remaining fields exist from protocol version 4 on.
+             The number of messages in the chain's inbox. From 10,000, the chain is congested.
+        creditSentMs:
+          type:
+            - integer
+            - string
+          title: credit_sent_ms
+          format: int64
+          description: |-
+            With credit_sequence: the timestamp of the batch that sent the credit, or 0 if
+             the outcome log no longer has it.
+        creditRefunded:
+          type: boolean
+          title: credit_refunded
+          description: 'With sender and operation_id: the chain has refunded the credit.'
+        parkedFromSender:
+          type:
+            - integer
+            - string
+          title: parked_from_sender
+          format: int64
+          description: |-
+            With sender and without operation_id: how many of parked_messages are from sender, up
+             to 100,000, and the first of those. Its timestamp_ms is when it was parked.
+        oldestParked:
+          title: oldest_parked
+          $ref: '#/components/schemas/cairn.v1.OutboxEntry'
+        backpressure:
+          type: string
+          title: backpressure
+          description: |-
+            With recipient and without operation_id: why the chain cannot pay recipient now, if
+             a node would refuse that transfer with ERROR_REASON_BACKPRESSURE.
       title: ChannelState
       additionalProperties: false
       description: ChannelState answers one ChannelQuery.
@@ -1751,6 +1811,17 @@ components:
           title: proof
           format: byte
           description: The block proof, or the entry proof, in canonical encoding. It is empty if there is no such block yet.
+        paymentSequences:
+          type: array
+          items:
+            type:
+              - integer
+              - string
+            format: int64
+          title: payment_sequences
+          description: |-
+            From protocol version 4 on, with a block proof: the sequence number of each credit
+             and refund that the block sends, in order. The proof does not cover them.
       title: FindBlockResponse
       additionalProperties: false
     cairn.v1.GetBlockRequest:
@@ -2331,6 +2402,21 @@ components:
           type: string
           title: first_stream_gap
           description: A description of the first range of those, if there is one.
+        parkedMessages:
+          type:
+            - integer
+            - string
+          title: parked_messages
+          format: int64
+          description: |-
+            From protocol version 4: the messages in the partition's inbox. They have left
+             their outboxes, and count toward oldest_undelivered_ms.
+        overdueInboxes:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.ParkedChain'
+          title: overdue_inboxes
+          description: Up to 100 of the chains with a message that has been parked for over a second, oldest first.
       title: LedgerStatus
       additionalProperties: false
       description: LedgerStatus describes a partition's chains and outboxes.
@@ -2990,6 +3076,9 @@ components:
             - string
           title: batch_height
           format: int64
+          description: |-
+            From protocol version 4 on, it is 0 once the outcome of the message's cause has
+             expired. timestamp_ms is then an upper bound.
         timestampMs:
           type:
             - integer
@@ -2999,6 +3088,37 @@ components:
       title: OutboxEntry
       additionalProperties: false
       description: OutboxEntry is an unacknowledged message and the block that sent it.
+    cairn.v1.ParkedChain:
+      type: object
+      properties:
+        chain:
+          type:
+            - integer
+            - string
+          title: chain
+          format: int64
+        messages:
+          type:
+            - integer
+            - string
+          title: messages
+          format: int64
+        oldestMs:
+          type:
+            - integer
+            - string
+          title: oldest_ms
+          format: int64
+          description: The time since the oldest of them was parked, and its sender.
+        oldestSender:
+          type:
+            - integer
+            - string
+          title: oldest_sender
+          format: int64
+      title: ParkedChain
+      additionalProperties: false
+      description: ParkedChain is a recipient of parked messages.
     cairn.v1.PartitionStatus:
       type: object
       properties:

@@ -8,8 +8,31 @@ type StreamReader interface {
 	// ReadMessageState takes constant time. Any goroutine may call the result, which may read the store.
 	ReadMessageState(query MessageQuery) (load func() (MessageState, error), err error)
 	// ListOutbox returns at most limit unacknowledged messages of chain, in order of recipient and sequence from the
-	// given ones. An entry has no BlockHash, and has BatchHeight and Timestamp only while the outcome log covers its batch.
+	// given ones. An entry has no BlockHash. Once the outcome log lacks its batch, BatchHeight is 0 and Timestamp an upper bound.
 	ListOutbox(chain, recipient protocol.ChainID, sequence protocol.Sequence, limit int) ([]protocol.OutboxEntry, error)
+	// CheckCongestion returns an error that wraps ErrBackpressure if the next batch must not have a transfer of payer with leg.
+	CheckCongestion(payer protocol.ChainID, leg protocol.Leg) error
+	// DescribeInbox reads no page. It cannot fail, and includes the chains that are not running.
+	DescribeInbox() InboxStatus
+}
+
+// MaxOverdueChains bounds InboxStatus.Overdue, and MaxCountedParked bounds MessageState.ParkedFromSender.
+const MaxOverdueChains, MaxCountedParked = 100, 100_000
+
+// InboxStatus describes the messages that have arrived and that no block has consumed.
+type InboxStatus struct {
+	ParkedMessages uint64
+	// Overdue lists, oldest first, chains with a message that has been parked for over a second. It is up to a second old.
+	Overdue []ParkedChain
+}
+
+// ParkedChain is a recipient of parked messages.
+type ParkedChain struct {
+	Chain        protocol.ChainID
+	MessageCount uint64
+	// OldestSender has sent the oldest of them, which the batch at OldestTime has parked.
+	OldestSender protocol.ChainID
+	OldestTime   protocol.Timestamp
 }
 
 // MessageQuery asks about the messages from Sender to Chain, and from Chain to Recipient. Each pointer may be nil.
@@ -18,6 +41,8 @@ type MessageQuery struct {
 	Sender, Recipient *protocol.ChainID
 	// Leg selects a credit on those routes.
 	Leg *protocol.LegID
+	// CountsParked asks for MessageState.ParkedFromSender and OldestParked.
+	CountsParked bool
 }
 
 // MessageState answers a MessageQuery from one batch. Each sequence is a position in the stream between two partitions.
@@ -26,6 +51,9 @@ type MessageState struct {
 	Kind protocol.ChainKind
 	// ParkedCount is the number of messages in the inbox for Chain, from all senders.
 	ParkedCount uint64
+	// ParkedFromSender counts those of Sender. If there are any, OldestParked is the first, with the timestamp of the batch that has parked it.
+	ParkedFromSender uint64
+	OldestParked     *protocol.OutboxEntry
 	// Chain has consumed every message of Sender up to Received, and has sent none to Recipient after Sent.
 	Received, Sent protocol.Sequence
 

@@ -20,6 +20,7 @@ func (n *node) GetStatus() admin.Status {
 		current := hosted.replica.Status()
 		status.Partitions = append(status.Partitions, admin.PartitionStatus{
 			Partition: current.Partition, Height: current.AppliedHeight, OutboxMessages: current.Ledger.OutboxMessages,
+			ParkedMessages: current.Inbox.ParkedMessages,
 		})
 	}
 	return status

@@ -149,7 +149,8 @@ func collectLedger(sink metricSink, status *replica.Status) {
 	sink.add("savepoint_height", "Height of the latest durable savepoint.", float64(chains.SavepointHeight))
 	sink.add("outbox_messages", "Undelivered messages of the running chains.", float64(chains.OutboxMessages))
 	sink.add("rebuilt_outbox_messages", "Messages that the latest restore rebuilt from checkpoints.", float64(chains.RebuiltOutboxMessages))
-	sink.addAge("oldest_undelivered_age_seconds", "Age of the oldest message whose ack is overdue.", delivery.OldestUndelivered)
+	sink.addAge("oldest_undelivered_age_seconds", "Age of the oldest message whose ack is overdue, or that has been parked for over a second.", delivery.OldestUndelivered)
+	sink.add("parked_messages", "Messages in the inbox, which no block has consumed yet.", float64(status.Inbox.ParkedMessages))
 	sink.add("stream_gap_messages", "Unacknowledged messages that the node lacks after a restore, and must fetch.", float64(delivery.GapMessages))
 	sink.add("inbox_deliveries", "Verified deliveries that wait for a batch.", float64(delivery.InboxDeliveries))
 	for proof, count := range map[string]uint64{"batch": delivery.BatchRetries, "checkpoint": delivery.CheckpointRetries} {

@@ -54,9 +54,11 @@ type Status struct {
 
 	Consensus consensus.Status
 	Ledger    engine.Status
-	Delivery  engine.StreamStatus
-	Restore   engine.RestoreProgress
-	Traffic   Traffic
+	// Inbox is zero before protocol version 4. Delivery.OldestUndelivered covers its overdue messages too.
+	Inbox    engine.InboxStatus
+	Delivery engine.StreamStatus
+	Restore  engine.RestoreProgress
+	Traffic  Traffic
 
 	// RecoveryCause is the result of the recovery rule: for this partition in consensus.FenceQuerying, and then for all.
 	RecoveryCause recovery.Cause
@@ -111,6 +113,9 @@ func (r *Replica) publishStatus() {
 	if r.isParticipating() {
 		status.Delivery = r.delivery.Status()
 	}
+	if streams, hasStreams := r.ledger.(engine.StreamReader); hasStreams {
+		status.setInbox(streams.DescribeInbox())
+	}
 	if status.Err == nil && r.fetcher.FailedPasses() >= maxFailedPasses {
 		status.Err = fmt.Errorf("partition %d is halted: batch %d is certified, but no reachable peer has it", r.config.Partition, r.log.NextHeight())
 	}
@@ -120,6 +125,17 @@ func (r *Replica) publishStatus() {
 	r.recovery.describeSuspension(status)
 	r.recordProgress(status, r.status.Load())
 	r.status.Store(status)
+}
+
+// setInbox counts a parked message as undelivered, because its ack has only moved it from the outbox to the inbox.
+func (s *Status) setInbox(inbox engine.InboxStatus) {
+	s.Inbox = inbox
+	if len(inbox.Overdue) == 0 {
+		return
+	}
+	if oldest := inbox.Overdue[0]; s.Delivery.OldestUndelivered == 0 || oldest.OldestTime < s.Delivery.OldestUndelivered {
+		s.Delivery.OldestUndelivered, s.Delivery.OldestSender = oldest.OldestTime, oldest.OldestSender
+	}
 }
 
 // clampOldestUncovered replaces a certified time that is ahead with the local time at which it became the oldest. previous may be nil.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
+	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -18,6 +19,9 @@ func TestGetChainsProvesChangedAndUnchangedChainsAcrossPages(t *testing.T) {
 	n := startNetwork(t, func(spec *testnet.Spec) {
 		useOnePartition(spec)
 		spec.Chains = 5000 // A manifest proof then exceeds 2 KiB.
+		if spec.ProtocolVersion == protocol.Version4 {
+			spec.Chains = 100_000
+		}
 	})
 	n.requireStatus(client.StatusCredited, client.NewTransfer(1, client.Leg{Recipient: 5, Amount: 5}, client.Leg{Recipient: 6, Amount: 6}))
 	changes := map[client.ChainID]int{1: -11, 5: 5, 6: 6}
@@ -29,7 +33,7 @@ func TestGetChainsProvesChangedAndUnchangedChainsAcrossPages(t *testing.T) {
 		require.EqualValues(t, id, chains[index].Id)
 		require.EqualValues(t, initialBalance+changes[id], chains[index].Balance)
 	}
-	_, err = n.client.GetChains(n.ctx, 0, []client.ChainID{1, 5000}, client.ReadOptions{})
+	_, err = n.client.GetChains(n.ctx, 0, []client.ChainID{1, 100_000}, client.ReadOptions{})
 	require.ErrorIs(t, err, client.ErrUnknownChain)
 
 	service := n.connectNode(n.ListNodes()[0])

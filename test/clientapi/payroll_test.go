@@ -65,8 +65,14 @@ func TestLegWithOnlyViaGoesThroughTheRelay(t *testing.T) {
 	require.ErrorContains(t, err, "HasVia")
 }
 
+// useChannels is for a test of the limits on channels and placeholders, which version 4 does not have.
+func useChannels(spec *testnet.Spec) {
+	useOnePartition(spec)
+	spec.ProtocolVersion = protocol.Version3
+}
+
 func TestDryRunAppliesQuotasAndTheAdmissionWindow(t *testing.T) {
-	n := startNetwork(t, useOnePartition)
+	n := startNetwork(t, useChannels)
 	dryRun := "payroll --dry-run " + writeFile(t, "to,amount\n2,1\n3,1\n")
 	assertRefusal := func(flags, expectedCause string) {
 		_, stderr, _ := n.runCommand(dryRun + " " + flags)
@@ -91,7 +97,7 @@ func TestDryRunAppliesQuotasAndTheAdmissionWindow(t *testing.T) {
 
 func TestDryRunAppliesTheConfiguredBacklogLimit(t *testing.T) {
 	n := startNetwork(t, func(spec *testnet.Spec) {
-		useOnePartition(spec)
+		useChannels(spec)
 		spec.Config.Tuning.Set("replica.max_channel_backlog", "50")
 	})
 	n.setFaults(n.ListNodes(), fault.Settings{HoldDelivery: true})
@@ -102,7 +108,7 @@ func TestDryRunAppliesTheConfiguredBacklogLimit(t *testing.T) {
 }
 
 func TestDryRunAppliesTheLimitOnAllOfAPayersMessages(t *testing.T) {
-	n := startNetwork(t, useOnePartition)
+	n := startNetwork(t, useChannels)
 	const recipientCount = 8
 	var legs []client.Leg
 	for recipient := range client.ChainID(recipientCount) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
+	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
 // submitUntilLimited returns how many operations of build execute before a quota declines or refuses one.
@@ -65,7 +66,7 @@ func TestLargeDeclinedTransfersStopBeingLogged(t *testing.T) {
 }
 
 func TestAChainThatCreatesPlaceholdersCanPayOnlyItsKnownRecipients(t *testing.T) {
-	n := startNetwork(t, nil)
+	n := startNetwork(t, func(spec *testnet.Spec) { spec.ProtocolVersion = protocol.Version3 })
 	n.requireStatus(client.StatusCredited, client.NewTransfer(1, client.Leg{Recipient: 2, Amount: 1}))
 	count := n.submitUntilLimited(4, func(index int) *client.Operation { return newPayroll(1, client.ChainID(1+index)*10_000, 1) })
 	require.Equal(t, 1, count)

@@ -36,3 +36,15 @@ func (r *reader) ListOutbox(chain, recipient protocol.ChainID, sequence protocol
 	}
 	return r.state.partition.ListOutbox(chain, recipient, sequence, limit)
 }
+
+// CheckCongestion implements engine.StreamReader.
+func (a *admission) CheckCongestion(payer protocol.ChainID, leg protocol.Leg) error {
+	if err := a.state.checkRunning(payer); err != nil {
+		return err
+	}
+	transfer := &protocol.Operation{Chain: payer, Kind: protocol.OperationTransfer, Legs: []protocol.Leg{leg}}
+	if err := a.filter.CheckOperation(a.state.partition, transfer, nil); err != nil {
+		return &translatedError{err, engine.ErrBackpressure}
+	}
+	return nil
+}

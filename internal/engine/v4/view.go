@@ -140,8 +140,9 @@ func (c *checkpoint) Prove() (block, manifestProof []byte, err error) {
 
 // reader implements engine.ChainReader.
 type reader struct {
-	state *chainState
-	saver *saver
+	state  *chainState
+	saver  *saver
+	survey inboxSurvey
 }
 
 // loadVersion needs the loop or the mutex. Its result is nil unless the error is nil or wraps engine.ErrUnknownChain.

@@ -37,9 +37,9 @@ func WaitUntilDrained(ctx context.Context, nodes []Node) error {
 			if required := requiredHeights[status.Partition]; status.Height < required {
 				return fmt.Errorf("partition %d is at batch height %d, expected %d", status.Partition, status.Height, required)
 			}
-			if status.OutboxMessages > 0 {
+			if status.OutboxMessages+status.ParkedMessages > 0 {
 				emptyPassCount = 0
-				return fmt.Errorf("partition %d has %d outbox messages", status.Partition, status.OutboxMessages)
+				return fmt.Errorf("partition %d has %d outbox messages and %d parked ones", status.Partition, status.OutboxMessages, status.ParkedMessages)
 			}
 			return nil
 		})

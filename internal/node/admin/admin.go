@@ -61,4 +61,5 @@ type PartitionStatus struct {
 	Partition      protocol.PartitionID `json:"partition"`
 	Height         protocol.BatchHeight `json:"height"`
 	OutboxMessages uint64               `json:"outbox_messages"`
+	ParkedMessages uint64               `json:"parked_messages"`
 }

@@ -4,8 +4,7 @@ import (
 	"fmt"
 
 	"github.com/corvane-pay/cairn/internal/node/access"
-	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/protocol/formats"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -110,7 +109,7 @@ func restrictBlockProof(caller *access.Caller, encoded *[]byte) {
 }
 
 func authorizeBlockProof(caller *access.Caller, encoded []byte) error {
-	proof, err := codec.Decode[protocol.BlockProof](encoded)
+	proof, err := formats.DecodeBlockProof(encoded)
 	if err != nil {
 		return err
 	}

@@ -123,6 +123,13 @@ func describeLedger(status *replica.Status, now time.Time) *cairnv1.LedgerStatus
 		UnavailableChainCount: uint64(len(status.UnavailableChains)), SavepointBatchHeight: uint64(ledger.SavepointHeight),
 		OldestSender:      uint64(status.Delivery.OldestSender),
 		StreamGapMessages: status.Delivery.GapMessages, FirstStreamGap: status.Delivery.FirstGap,
+		ParkedMessages: status.Inbox.ParkedMessages,
+	}
+	for _, parked := range status.Inbox.Overdue {
+		described.OverdueInboxes = append(described.OverdueInboxes, &cairnv1.ParkedChain{
+			Chain: uint64(parked.Chain), Messages: parked.MessageCount,
+			OldestMs: measureAgeMs(parked.OldestTime), OldestSender: uint64(parked.OldestSender),
+		})
 	}
 	for _, unavailable := range status.UnavailableChains[:min(len(status.UnavailableChains), maxReportedChains)] {
 		described.UnavailableChains = append(described.UnavailableChains,

@@ -33,14 +33,10 @@ func readStreams[T any](ctx context.Context, p *partition, options *cairnv1.Read
 
 // readMessageStates is getChannels for a partition with streams.
 func (p *partition) readMessageStates(ctx context.Context, request *cairnv1.GetChannelsRequest) (*cairnv1.GetChannelsResponse, error) {
-	type loader = func() (engine.MessageState, error)
+	type loader = func() *cairnv1.ChannelState
 	loaders, position, err := readStreams(ctx, p, request.Options, func(streams engine.StreamReader) (loaders []loader, _ error) {
 		for _, query := range request.Queries {
-			load, err := streams.ReadMessageState(convertChannelQuery(query))
-			if err != nil {
-				load = func() (engine.MessageState, error) { return engine.MessageState{}, err }
-			}
-			loaders = append(loaders, load)
+			loaders = append(loaders, startChannelQuery(streams, query))
 		}
 		return loaders, nil
 	})
@@ -52,14 +48,35 @@ func (p *partition) readMessageStates(ctx context.Context, request *cairnv1.GetC
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
-		response.States = append(response.States, describeMessageState(load()))
+		response.States = append(response.States, load())
 	}
 	return response, nil
+}
+
+// startChannelQuery runs on the replica's loop. Its result may read the store.
+func startChannelQuery(streams engine.StreamReader, query *cairnv1.ChannelQuery) (load func() *cairnv1.ChannelState) {
+	loadState, err := streams.ReadMessageState(convertChannelQuery(query))
+	if err != nil {
+		return func() *cairnv1.ChannelState { return &cairnv1.ChannelState{Error: convertError(err)} }
+	}
+	var congestion error
+	if query.Recipient != nil && len(query.OperationId) == 0 {
+		leg := protocol.Leg{Recipient: protocol.ChainID(*query.Recipient), HasVia: query.Via != nil, Via: protocol.ChainID(query.GetVia())}
+		congestion = streams.CheckCongestion(protocol.ChainID(query.Chain), leg)
+	}
+	return func() *cairnv1.ChannelState {
+		state, err := loadState()
+		if err != nil {
+			return &cairnv1.ChannelState{Error: convertError(err)}
+		}
+		return describeMessageState(state, congestion)
+	}
 }
 
 func convertChannelQuery(query *cairnv1.ChannelQuery) engine.MessageQuery {
 	converted := engine.MessageQuery{
 		Chain: protocol.ChainID(query.Chain), Sender: (*protocol.ChainID)(query.Sender), Recipient: (*protocol.ChainID)(query.Recipient),
+		CountsParked: len(query.OperationId) == 0,
 	}
 	if len(query.OperationId) == len(protocol.OperationID{}) && query.Leg < protocol.MaxLegs {
 		converted.Leg = &protocol.LegID{
@@ -69,16 +86,20 @@ func convertChannelQuery(query *cairnv1.ChannelQuery) engine.MessageQuery {
 	return converted
 }
 
-func describeMessageState(state engine.MessageState, err error) *cairnv1.ChannelState {
-	if err != nil {
-		return &cairnv1.ChannelState{Error: convertError(err)}
-	}
-	return &cairnv1.ChannelState{
-		Kind: apiconv.DescribeChainKind(state.Kind), ParkedMessages: state.ParkedCount,
+func describeMessageState(state engine.MessageState, congestion error) *cairnv1.ChannelState {
+	described := &cairnv1.ChannelState{
+		Kind: apiconv.DescribeChainKind(state.Kind), ParkedMessages: state.ParkedCount, ParkedFromSender: state.ParkedFromSender,
 		Received: uint64(state.Received), Sent: uint64(state.Sent),
 		CreditSequence: uint64(state.CreditSequence), CreditSentMs: int64(state.SendTime),
 		CreditRefunded: state.IsRefunded, LastRefundMs: int64(state.UnknownUntil),
 	}
+	if state.OldestParked != nil {
+		described.OldestParked = apiconv.DescribeOutboxEntry(state.OldestParked)
+	}
+	if congestion != nil {
+		described.Backpressure = congestion.Error()
+	}
+	return described
 }
 
 // listStreamOutbox returns up to limit entries for request from a partition with streams.

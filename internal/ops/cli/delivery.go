@@ -53,7 +53,7 @@ func checkSurveyPermission(survey *netstatus.Survey) error {
 }
 
 func printDeliveryReport(output io.Writer, report *netstatus.DeliveryReport) {
-	if report.Messages == 0 {
+	if len(report.Channels) == 0 {
 		fmt.Fprintf(output, "Chain %d has no undelivered messages. For a payment via a relay, explain the relay too.\n", report.Chain)
 		return
 	}
@@ -61,13 +61,22 @@ func printDeliveryReport(output io.Writer, report *netstatus.DeliveryReport) {
 	if report.Truncated {
 		qualifier = "more than "
 	}
-	fmt.Fprintf(output, "Chain %d has %s%d unacknowledged messages for %d chains.\n\n", report.Chain, qualifier, report.Messages, len(report.Channels))
+	var parkedCount uint64
+	for _, channel := range report.Channels {
+		parkedCount += channel.Parked
+	}
+	parked := ""
+	if parkedCount > 0 {
+		parked = fmt.Sprintf(" and %d parked", parkedCount)
+	}
+	fmt.Fprintf(output, "Chain %d has %s%d unacknowledged%s messages for %d chains.\n\n", report.Chain, qualifier, report.Messages, parked, len(report.Channels))
 	fmt.Fprintln(output, "RECIPIENT\tMESSAGES\tOLDEST\tCAUSE")
 	for index, channel := range report.Channels {
 		if index == maxPrintedChannels {
 			fmt.Fprintf(output, "and %d more; see --json\n", len(report.Channels)-index)
 			break
 		}
-		fmt.Fprintf(output, "%d\t%d\t%v\t%s\n", channel.Recipient, channel.Messages, time.Duration(channel.OldestAgeMs)*time.Millisecond, channel.Explanation)
+		fmt.Fprintf(output, "%d\t%d\t%v\t%s\n", channel.Recipient, max(channel.Messages, channel.Parked),
+			time.Duration(channel.OldestAgeMs)*time.Millisecond, channel.Explanation)
 	}
 }

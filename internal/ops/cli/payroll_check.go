@@ -41,6 +41,9 @@ func (c *connection) checkPayroll(ctx context.Context, transfer *client.Operatio
 	if err := c.checkRecipients(ctx, rows); err != nil {
 		return err
 	}
+	if c.LatestEpoch().HasVersion(protocol.Version4) {
+		return c.checkCongestion(ctx, transfer.Chain, rows)
+	}
 	if err := c.checkNewRecipients(ctx, sender, rows); err != nil {
 		return err
 	}
@@ -48,6 +51,33 @@ func (c *connection) checkPayroll(ctx context.Context, transfer *client.Operatio
 		return err
 	}
 	return c.checkRelayBacklogs(ctx, rows)
+}
+
+// checkCongestion applies the only limit on undelivered messages that protocol version 4 has.
+func (c *connection) checkCongestion(ctx context.Context, sender client.ChainID, rows *payroll) error {
+	for start := 0; start < len(rows.legs); start += cairnv1.MaxReadItems {
+		var queries []*cairnv1.ChannelQuery
+		for _, leg := range rows.legs[start:min(start+cairnv1.MaxReadItems, len(rows.legs))] {
+			query := &cairnv1.ChannelQuery{Chain: uint64(sender), Recipient: new(uint64(leg.Recipient))}
+			if leg.HasVia {
+				query.Via = new(uint64(leg.Via))
+			}
+			queries = append(queries, query)
+		}
+		response, err := c.GetChannels(ctx, c.Network().PartitionOf(sender), queries, client.ReadOptions{})
+		if err != nil {
+			return err
+		}
+		for index, state := range response.States[:min(len(queries), len(response.States))] {
+			if state.Error != nil {
+				return fmt.Errorf("read chain %d: %w", sender, state.Error)
+			}
+			if state.Backpressure != "" {
+				return fmt.Errorf("line %d: backpressure: %s", rows.lines[start+index], state.Backpressure)
+			}
+		}
+	}
+	return nil
 }
 
 // getBacklogLimit returns the limit of the node that has sent response, or the default if its release reports none.

@@ -127,6 +127,11 @@ func (r *statusReport) printText(output io.Writer) {
 			partition.VoterCount, note, partition.ChainCount, partition.OutboxMessages,
 			time.Duration(partition.OldestUndeliveredMs)*time.Millisecond, time.Duration(partition.OldestUncoveredMs)*time.Millisecond)
 	}
+	for _, partition := range r.Partitions {
+		if partition.ParkedMessages > 0 {
+			fmt.Fprintf(output, "\nPartition %d has %d parked messages in its inbox.\n", partition.Partition, partition.ParkedMessages)
+		}
+	}
 	all := slices.Concat(r.Validators, r.Archives)
 	fmt.Fprintln(output, "\nINDEX\tNAME\tREADY\tVOTING\tOUTBOX\tREBUILT OUTBOX\tCAN BE WIPED")
 	for _, validator := range all {

@@ -23,7 +23,7 @@ const (
 	lookupTimeout     = 3 * time.Second
 )
 
-// Cause is why a channel has unacknowledged messages.
+// Cause is why a channel has undelivered messages.
 type Cause string
 
 // The causes. Only CauseInTransit needs no action.
@@ -32,6 +32,7 @@ const (
 	CauseNoQuorum         Cause = "no_quorum"
 	CauseChainUnavailable Cause = "chain_unavailable"
 	CauseNotArriving      Cause = "not_arriving"
+	CauseParked           Cause = "parked"
 )
 
 // ChannelReport explains the backlog from one chain to one recipient.
@@ -40,6 +41,10 @@ type ChannelReport struct {
 	Messages  uint64           `json:"messages"`
 	// Consumed counts the Messages that have arrived and lack only their ack.
 	Consumed uint64 `json:"consumed"`
+	// Parked counts the messages of the sender in the recipient's inbox, which has InboxMessages in all. Messages has
+	// only those of them that lack an ack. Parked is 0 if the inbox cannot be read, and both are unless it is overdue.
+	Parked        uint64 `json:"parked,omitempty"`
+	InboxMessages uint64 `json:"inbox_messages,omitempty"`
 	// OldestID is the operation that sent the oldest of them.
 	OldestID    string `json:"oldest_id"`
 	OldestAgeMs int64  `json:"oldest_age_ms"`
@@ -62,7 +67,7 @@ type DeliveryReport struct {
 	Channels []*ChannelReport `json:"channels"`
 }
 
-// ExplainDelivery names what keeps each message in the outbox of chain sender there.
+// ExplainDelivery names what keeps each message of chain sender in its outbox or in an inbox.
 func (s *Survey) ExplainDelivery(ctx context.Context, network *client.Client, sender protocol.ChainID) (*DeliveryReport, error) {
 	report, err := s.summarizeOutbox(ctx, network, sender)
 	if err != nil {
@@ -78,6 +83,9 @@ func (s *Survey) ExplainDelivery(ctx context.Context, network *client.Client, se
 	received := ReadReceivedSequences(ctx, network, sender, recipients)
 	for _, channel := range report.Channels {
 		channel.setReceived(received[channel.Recipient])
+	}
+	s.addParkedMessages(ctx, network, report)
+	for _, channel := range report.Channels {
 		channel.Cause, channel.Explanation = s.explainChannel(network.Network(), sender, channel)
 	}
 	slices.SortStableFunc(report.Channels, func(a, b *ChannelReport) int {
@@ -136,6 +144,16 @@ func (c *ChannelReport) setReceived(sequence uint64) {
 // ReadReceivedSequences returns the last sequence from sender that each of recipients has consumed.
 // It omits a recipient that cannot be read within lookupTimeout.
 func ReadReceivedSequences(ctx context.Context, network *client.Client, sender protocol.ChainID, recipients []protocol.ChainID) map[protocol.ChainID]uint64 {
+	received := map[protocol.ChainID]uint64{}
+	for recipient, state := range readIncomingStates(ctx, network, sender, recipients) {
+		received[recipient] = state.Received
+	}
+	return received
+}
+
+// readIncomingStates is ReadReceivedSequences with the whole answers.
+func readIncomingStates(ctx context.Context, network *client.Client, sender protocol.ChainID, recipients []protocol.ChainID,
+) map[protocol.ChainID]*cairnv1.ChannelState {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
 	groups := map[protocol.PartitionID][]*cairnv1.ChannelQuery{}
@@ -145,7 +163,7 @@ func ReadReceivedSequences(ctx context.Context, network *client.Client, sender p
 	}
 	var lookups sync.WaitGroup
 	var mutex sync.Mutex
-	received := map[protocol.ChainID]uint64{}
+	states := map[protocol.ChainID]*cairnv1.ChannelState{}
 	for partition, group := range groups {
 		for queries := range slices.Chunk(group, channelsPerLookup) {
 			lookups.Go(func() {
@@ -153,16 +171,21 @@ func ReadReceivedSequences(ctx context.Context, network *client.Client, sender p
 				mutex.Lock()
 				defer mutex.Unlock()
 				for index, query := range queries[:min(len(queries), len(response.GetStates()))] {
-					received[protocol.ChainID(query.Chain)] = response.States[index].Received
+					if state := response.States[index]; state.Error == nil {
+						states[protocol.ChainID(query.Chain)] = state
+					}
 				}
 			})
 		}
 	}
 	lookups.Wait()
-	return received
+	return states
 }
 
 func (s *Survey) explainChannel(network *protocol.Network, sender protocol.ChainID, channel *ChannelReport) (Cause, string) {
+	if channel.InboxMessages > 0 {
+		return s.explainInbox(network, channel)
+	}
 	source, destination, prefix := sender, channel.Recipient, ""
 	if channel.Consumed == channel.Messages {
 		source, destination, prefix = destination, source, "delivered, and only the ack is missing: "

@@ -111,9 +111,13 @@ func (s *Survey) addNodeProblems(problems *health.Problems, report *NodeReport, 
 
 func (s *Survey) addPartitionProblems(problems *health.Problems, summary *PartitionSummary) {
 	partition := summary.Partition
-	if summary.IsOverdue() {
+	undeliveredAge := (time.Duration(summary.OldestUndeliveredMs) * time.Millisecond).Round(time.Second)
+	if summary.IsOverdue() && summary.ParkedMessages > 0 {
+		problems.AddCause(health.DeliveryStalled, "", "partition %d: a message of chain %d has been undelivered for %v; %d messages are in outboxes, and %d are parked",
+			partition, summary.OldestSender, undeliveredAge, summary.OutboxMessages, summary.ParkedMessages)
+	} else if summary.IsOverdue() {
 		problems.AddCause(health.DeliveryStalled, "", "partition %d: a message of chain %d has had no ack for %v, and %d messages are in outboxes",
-			partition, summary.OldestSender, (time.Duration(summary.OldestUndeliveredMs) * time.Millisecond).Round(time.Second), summary.OutboxMessages)
+			partition, summary.OldestSender, undeliveredAge, summary.OutboxMessages)
 	}
 	if age := time.Duration(summary.OldestUncoveredMs) * time.Millisecond; age > max(maxUncoveredAge, uncoveredIntervalFactor*s.CheckpointInterval) {
 		problems.AddCause(health.CheckpointsOverdue, "", "partition %d has a change without a checkpoint after %v", partition, age.Round(time.Second))

@@ -20,6 +20,7 @@ type PartitionSummary struct {
 	HasMargin           bool   `json:"has_margin"`
 	ChainCount          uint64 `json:"chains"`
 	OutboxMessages      uint64 `json:"outbox_messages"`
+	ParkedMessages      uint64 `json:"parked_messages"`
 	OldestUndeliveredMs int64  `json:"oldest_undelivered_ms"`
 	OldestUncoveredMs   int64  `json:"oldest_uncovered_ms"`
 	// OldestSender sent the oldest undelivered message, if OldestUndeliveredMs is not 0.
@@ -28,7 +29,7 @@ type PartitionSummary struct {
 	IsKnown bool `json:"known"`
 }
 
-// IsOverdue reports whether a message of the partition has had no ack for longer than one in transit.
+// IsOverdue reports whether a message of the partition has had no ack, or has been parked, for longer than one in transit.
 func (p *PartitionSummary) IsOverdue() bool { return p.OldestUndeliveredMs >= stallAge.Milliseconds() }
 
 // SummarizePartitions returns one summary for each partition.
@@ -47,7 +48,7 @@ func (s *Survey) SummarizePartitions() []PartitionSummary {
 			Partition: partition, BatchHeight: latest.GetBatchHeight(), Leader: s.findName(latest.GetConsensus().GetLeader()),
 			VoterCount: voterCount, HasQuorum: voterCount >= s.Committee.Quorum(),
 			HasMargin:  voterCount >= s.Committee.Margin() && !s.isMarginMissed(partition),
-			ChainCount: ledger.GetChainCount(), OutboxMessages: ledger.GetOutboxMessages(),
+			ChainCount: ledger.GetChainCount(), OutboxMessages: ledger.GetOutboxMessages(), ParkedMessages: ledger.GetParkedMessages(),
 			OldestUndeliveredMs: ledger.GetOldestUndeliveredMs(), OldestUncoveredMs: ledger.GetOldestUncoveredMs(),
 			OldestSender: protocol.ChainID(ledger.GetOldestSender()), IsKnown: latest.GetBatchTimestampMs() != 0,
 		}

@@ -748,9 +748,11 @@ type Block struct {
 	PreviousBatchHeight uint64               `protobuf:"varint,5,opt,name=previous_batch_height,json=previousBatchHeight,proto3" json:"previous_batch_height,omitempty"`
 	Consumed            []*Message           `protobuf:"bytes,6,rep,name=consumed,proto3" json:"consumed,omitempty"`
 	Operations          []*ExecutedOperation `protobuf:"bytes,7,rep,name=operations,proto3" json:"operations,omitempty"`
-	Outgoing            []*Message           `protobuf:"bytes,8,rep,name=outgoing,proto3" json:"outgoing,omitempty"`
-	StateHash           string               `protobuf:"bytes,9,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
-	// Set on a checkpoint block, which has no messages or operations.
+	// From protocol version 4 on, the block's hash does not cover their sequence
+	// numbers, which are 0 in a block that was decoded from a proof.
+	Outgoing  []*Message `protobuf:"bytes,8,rep,name=outgoing,proto3" json:"outgoing,omitempty"`
+	StateHash string     `protobuf:"bytes,9,opt,name=state_hash,json=stateHash,proto3" json:"state_hash,omitempty"`
+	// Set on a checkpoint block. Before protocol version 4, that has no messages or operations.
 	Checkpoint    *Checkpoint `protobuf:"bytes,10,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -982,7 +984,9 @@ type Batch struct {
 	// The committee indexes of the members in the certificate.
 	Signers      []uint32 `protobuf:"varint,7,rep,packed,name=signers,proto3" json:"signers,omitempty"`
 	IncomingAcks []*Ack   `protobuf:"bytes,8,rep,name=incoming_acks,json=incomingAcks,proto3" json:"incoming_acks,omitempty"`
-	// The ordinary blocks, then the checkpoint blocks, each sorted by chain.
+	// The ordinary blocks, then the checkpoint blocks, each sorted by chain. From protocol
+	// version 4 on, they are one sorted list, and the lists of acks are empty. A block of
+	// height 0 then holds what the partition has refunded for a chain that is not open.
 	Blocks        []*Block `protobuf:"bytes,9,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	EmittedAcks   []*Ack   `protobuf:"bytes,10,rep,name=emitted_acks,json=emittedAcks,proto3" json:"emitted_acks,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1243,11 +1247,13 @@ func (x *Chain) GetApprovedSubscribers() []uint64 {
 
 // OutboxEntry is an unacknowledged message and the block that sent it.
 type OutboxEntry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Message       *Message               `protobuf:"bytes,1,opt,name=message,proto3" json:"message,omitempty"`
-	BlockHeight   uint64                 `protobuf:"varint,2,opt,name=block_height,json=blockHeight,proto3" json:"block_height,omitempty"`
-	BatchHeight   uint64                 `protobuf:"varint,3,opt,name=batch_height,json=batchHeight,proto3" json:"batch_height,omitempty"`
-	TimestampMs   int64                  `protobuf:"varint,4,opt,name=timestamp_ms,json=timestampMs,proto3" json:"timestamp_ms,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Message     *Message               `protobuf:"bytes,1,opt,name=message,proto3" json:"message,omitempty"`
+	BlockHeight uint64                 `protobuf:"varint,2,opt,name=block_height,json=blockHeight,proto3" json:"block_height,omitempty"`
+	// From protocol version 4 on, it is 0 once the outcome of the message's cause has
+	// expired. timestamp_ms is then an upper bound.
+	BatchHeight   uint64 `protobuf:"varint,3,opt,name=batch_height,json=batchHeight,proto3" json:"batch_height,omitempty"`
+	TimestampMs   int64  `protobuf:"varint,4,opt,name=timestamp_ms,json=timestampMs,proto3" json:"timestamp_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

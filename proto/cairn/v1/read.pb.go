@@ -961,9 +961,11 @@ type ChannelQuery struct {
 	Sender    *uint64                `protobuf:"varint,2,opt,name=sender,proto3,oneof" json:"sender,omitempty"`
 	Recipient *uint64                `protobuf:"varint,3,opt,name=recipient,proto3,oneof" json:"recipient,omitempty"`
 	// If set, with payer and leg: the credit whose sequence number is requested.
-	OperationId   []byte `protobuf:"bytes,4,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
-	Payer         uint64 `protobuf:"varint,5,opt,name=payer,proto3" json:"payer,omitempty"`
-	Leg           uint32 `protobuf:"varint,6,opt,name=leg,proto3" json:"leg,omitempty"`
+	OperationId []byte `protobuf:"bytes,4,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	Payer       uint64 `protobuf:"varint,5,opt,name=payer,proto3" json:"payer,omitempty"`
+	Leg         uint32 `protobuf:"varint,6,opt,name=leg,proto3" json:"leg,omitempty"`
+	// With recipient: the relay of the transfer that ChannelState.backpressure concerns.
+	Via           *uint64 `protobuf:"varint,7,opt,name=via,proto3,oneof" json:"via,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1040,6 +1042,13 @@ func (x *ChannelQuery) GetLeg() uint32 {
 	return 0
 }
 
+func (x *ChannelQuery) GetVia() uint64 {
+	if x != nil && x.Via != nil {
+		return *x.Via
+	}
+	return 0
+}
+
 // ChannelState answers one ChannelQuery.
 type ChannelState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1078,8 +1087,15 @@ type ChannelState struct {
 	CreditSentMs int64 `protobuf:"varint,13,opt,name=credit_sent_ms,json=creditSentMs,proto3" json:"credit_sent_ms,omitempty"`
 	// With sender and operation_id: the chain has refunded the credit.
 	CreditRefunded bool `protobuf:"varint,14,opt,name=credit_refunded,json=creditRefunded,proto3" json:"credit_refunded,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With sender and without operation_id: how many of parked_messages are from sender, up
+	// to 100,000, and the first of those. Its timestamp_ms is when it was parked.
+	ParkedFromSender uint64       `protobuf:"varint,15,opt,name=parked_from_sender,json=parkedFromSender,proto3" json:"parked_from_sender,omitempty"`
+	OldestParked     *OutboxEntry `protobuf:"bytes,16,opt,name=oldest_parked,json=oldestParked,proto3" json:"oldest_parked,omitempty"`
+	// With recipient and without operation_id: why the chain cannot pay recipient now, if
+	// a node would refuse that transfer with ERROR_REASON_BACKPRESSURE.
+	Backpressure  string `protobuf:"bytes,17,opt,name=backpressure,proto3" json:"backpressure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChannelState) Reset() {
@@ -1208,6 +1224,27 @@ func (x *ChannelState) GetCreditRefunded() bool {
 		return x.CreditRefunded
 	}
 	return false
+}
+
+func (x *ChannelState) GetParkedFromSender() uint64 {
+	if x != nil {
+		return x.ParkedFromSender
+	}
+	return 0
+}
+
+func (x *ChannelState) GetOldestParked() *OutboxEntry {
+	if x != nil {
+		return x.OldestParked
+	}
+	return nil
+}
+
+func (x *ChannelState) GetBackpressure() string {
+	if x != nil {
+		return x.Backpressure
+	}
+	return ""
 }
 
 type GetPositionRequest struct {
@@ -1743,17 +1780,19 @@ const file_cairn_v1_read_proto_rawDesc = "" +
 	"\x12ListOutboxResponse\x12.\n" +
 	"\bposition\x18\x01 \x01(\v2\x12.cairn.v1.PositionR\bposition\x12/\n" +
 	"\aentries\x18\x02 \x03(\v2\x15.cairn.v1.OutboxEntryR\aentries\x12\x19\n" +
-	"\bhas_more\x18\x03 \x01(\bR\ahasMore\"\xc8\x01\n" +
+	"\bhas_more\x18\x03 \x01(\bR\ahasMore\"\xe7\x01\n" +
 	"\fChannelQuery\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12\x1b\n" +
 	"\x06sender\x18\x02 \x01(\x04H\x00R\x06sender\x88\x01\x01\x12!\n" +
 	"\trecipient\x18\x03 \x01(\x04H\x01R\trecipient\x88\x01\x01\x12!\n" +
 	"\foperation_id\x18\x04 \x01(\fR\voperationId\x12\x14\n" +
 	"\x05payer\x18\x05 \x01(\x04R\x05payer\x12\x10\n" +
-	"\x03leg\x18\x06 \x01(\rR\x03legB\t\n" +
+	"\x03leg\x18\x06 \x01(\rR\x03leg\x12\x15\n" +
+	"\x03via\x18\a \x01(\x04H\x02R\x03via\x88\x01\x01B\t\n" +
 	"\a_senderB\f\n" +
 	"\n" +
-	"_recipient\"\xbf\x04\n" +
+	"_recipientB\x06\n" +
+	"\x04_via\"\xcd\x05\n" +
 	"\fChannelState\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.cairn.v1.ErrorR\x05error\x12'\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x13.cairn.v1.ChainKindR\x04kind\x12$\n" +
@@ -1769,7 +1808,10 @@ const file_cairn_v1_read_proto_rawDesc = "" +
 	"\x19stalled_subscriber_events\x18\v \x01(\x04R\x17stalledSubscriberEvents\x12'\n" +
 	"\x0fparked_messages\x18\f \x01(\x04R\x0eparkedMessages\x12$\n" +
 	"\x0ecredit_sent_ms\x18\r \x01(\x03R\fcreditSentMs\x12'\n" +
-	"\x0fcredit_refunded\x18\x0e \x01(\bR\x0ecreditRefunded\"c\n" +
+	"\x0fcredit_refunded\x18\x0e \x01(\bR\x0ecreditRefunded\x12,\n" +
+	"\x12parked_from_sender\x18\x0f \x01(\x04R\x10parkedFromSender\x12:\n" +
+	"\roldest_parked\x18\x10 \x01(\v2\x15.cairn.v1.OutboxEntryR\foldestParked\x12\"\n" +
+	"\fbackpressure\x18\x11 \x01(\tR\fbackpressure\"c\n" +
 	"\x12GetPositionRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12/\n" +
 	"\aoptions\x18\x02 \x01(\v2\x15.cairn.v1.ReadOptionsR\aoptions\"}\n" +
@@ -1871,19 +1913,20 @@ var file_cairn_v1_read_proto_depIdxs = []int32{
 	28, // 19: cairn.v1.ListOutboxResponse.entries:type_name -> cairn.v1.OutboxEntry
 	29, // 20: cairn.v1.ChannelState.error:type_name -> cairn.v1.Error
 	30, // 21: cairn.v1.ChannelState.kind:type_name -> cairn.v1.ChainKind
-	25, // 22: cairn.v1.GetPositionRequest.options:type_name -> cairn.v1.ReadOptions
-	26, // 23: cairn.v1.GetPositionResponse.position:type_name -> cairn.v1.Position
-	15, // 24: cairn.v1.GetChannelsRequest.queries:type_name -> cairn.v1.ChannelQuery
-	25, // 25: cairn.v1.GetChannelsRequest.options:type_name -> cairn.v1.ReadOptions
-	26, // 26: cairn.v1.GetChannelsResponse.position:type_name -> cairn.v1.Position
-	16, // 27: cairn.v1.GetChannelsResponse.states:type_name -> cairn.v1.ChannelState
-	31, // 28: cairn.v1.CheckpointChainRequest.routing:type_name -> cairn.v1.Routing
-	31, // 29: cairn.v1.CheckpointPartitionRequest.routing:type_name -> cairn.v1.Routing
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	28, // 22: cairn.v1.ChannelState.oldest_parked:type_name -> cairn.v1.OutboxEntry
+	25, // 23: cairn.v1.GetPositionRequest.options:type_name -> cairn.v1.ReadOptions
+	26, // 24: cairn.v1.GetPositionResponse.position:type_name -> cairn.v1.Position
+	15, // 25: cairn.v1.GetChannelsRequest.queries:type_name -> cairn.v1.ChannelQuery
+	25, // 26: cairn.v1.GetChannelsRequest.options:type_name -> cairn.v1.ReadOptions
+	26, // 27: cairn.v1.GetChannelsResponse.position:type_name -> cairn.v1.Position
+	16, // 28: cairn.v1.GetChannelsResponse.states:type_name -> cairn.v1.ChannelState
+	31, // 29: cairn.v1.CheckpointChainRequest.routing:type_name -> cairn.v1.Routing
+	31, // 30: cairn.v1.CheckpointPartitionRequest.routing:type_name -> cairn.v1.Routing
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_read_proto_init() }

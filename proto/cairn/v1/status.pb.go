@@ -1034,6 +1034,11 @@ type LedgerStatus struct {
 	StreamGapMessages uint64 `protobuf:"varint,30,opt,name=stream_gap_messages,json=streamGapMessages,proto3" json:"stream_gap_messages,omitempty"`
 	// A description of the first range of those, if there is one.
 	FirstStreamGap string `protobuf:"bytes,31,opt,name=first_stream_gap,json=firstStreamGap,proto3" json:"first_stream_gap,omitempty"`
+	// From protocol version 4: the messages in the partition's inbox. They have left
+	// their outboxes, and count toward oldest_undelivered_ms.
+	ParkedMessages uint64 `protobuf:"varint,32,opt,name=parked_messages,json=parkedMessages,proto3" json:"parked_messages,omitempty"`
+	// Up to 100 of the chains with a message that has been parked for over a second, oldest first.
+	OverdueInboxes []*ParkedChain `protobuf:"bytes,33,rep,name=overdue_inboxes,json=overdueInboxes,proto3" json:"overdue_inboxes,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1145,6 +1150,90 @@ func (x *LedgerStatus) GetFirstStreamGap() string {
 	return ""
 }
 
+func (x *LedgerStatus) GetParkedMessages() uint64 {
+	if x != nil {
+		return x.ParkedMessages
+	}
+	return 0
+}
+
+func (x *LedgerStatus) GetOverdueInboxes() []*ParkedChain {
+	if x != nil {
+		return x.OverdueInboxes
+	}
+	return nil
+}
+
+// ParkedChain is a recipient of parked messages.
+type ParkedChain struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Chain    uint64                 `protobuf:"varint,1,opt,name=chain,proto3" json:"chain,omitempty"`
+	Messages uint64                 `protobuf:"varint,2,opt,name=messages,proto3" json:"messages,omitempty"`
+	// The time since the oldest of them was parked, and its sender.
+	OldestMs      int64  `protobuf:"varint,3,opt,name=oldest_ms,json=oldestMs,proto3" json:"oldest_ms,omitempty"`
+	OldestSender  uint64 `protobuf:"varint,4,opt,name=oldest_sender,json=oldestSender,proto3" json:"oldest_sender,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ParkedChain) Reset() {
+	*x = ParkedChain{}
+	mi := &file_cairn_v1_status_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ParkedChain) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ParkedChain) ProtoMessage() {}
+
+func (x *ParkedChain) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_status_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ParkedChain.ProtoReflect.Descriptor instead.
+func (*ParkedChain) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_status_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ParkedChain) GetChain() uint64 {
+	if x != nil {
+		return x.Chain
+	}
+	return 0
+}
+
+func (x *ParkedChain) GetMessages() uint64 {
+	if x != nil {
+		return x.Messages
+	}
+	return 0
+}
+
+func (x *ParkedChain) GetOldestMs() int64 {
+	if x != nil {
+		return x.OldestMs
+	}
+	return 0
+}
+
+func (x *ParkedChain) GetOldestSender() uint64 {
+	if x != nil {
+		return x.OldestSender
+	}
+	return 0
+}
+
 // UnavailableChain is a chain that the node neither serves nor signs for.
 type UnavailableChain struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1157,7 +1246,7 @@ type UnavailableChain struct {
 
 func (x *UnavailableChain) Reset() {
 	*x = UnavailableChain{}
-	mi := &file_cairn_v1_status_proto_msgTypes[10]
+	mi := &file_cairn_v1_status_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1258,7 @@ func (x *UnavailableChain) String() string {
 func (*UnavailableChain) ProtoMessage() {}
 
 func (x *UnavailableChain) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_status_proto_msgTypes[10]
+	mi := &file_cairn_v1_status_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1271,7 @@ func (x *UnavailableChain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnavailableChain.ProtoReflect.Descriptor instead.
 func (*UnavailableChain) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_status_proto_rawDescGZIP(), []int{10}
+	return file_cairn_v1_status_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UnavailableChain) GetChain() uint64 {
@@ -1227,7 +1316,7 @@ type RestoreStatus struct {
 
 func (x *RestoreStatus) Reset() {
 	*x = RestoreStatus{}
-	mi := &file_cairn_v1_status_proto_msgTypes[11]
+	mi := &file_cairn_v1_status_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1328,7 @@ func (x *RestoreStatus) String() string {
 func (*RestoreStatus) ProtoMessage() {}
 
 func (x *RestoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_status_proto_msgTypes[11]
+	mi := &file_cairn_v1_status_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1341,7 @@ func (x *RestoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreStatus.ProtoReflect.Descriptor instead.
 func (*RestoreStatus) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_status_proto_rawDescGZIP(), []int{11}
+	return file_cairn_v1_status_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RestoreStatus) GetPivotBatchHeight() uint64 {
@@ -1332,7 +1421,7 @@ type TimingRecords struct {
 
 func (x *TimingRecords) Reset() {
 	*x = TimingRecords{}
-	mi := &file_cairn_v1_status_proto_msgTypes[12]
+	mi := &file_cairn_v1_status_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1344,7 +1433,7 @@ func (x *TimingRecords) String() string {
 func (*TimingRecords) ProtoMessage() {}
 
 func (x *TimingRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_status_proto_msgTypes[12]
+	mi := &file_cairn_v1_status_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1357,7 +1446,7 @@ func (x *TimingRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimingRecords.ProtoReflect.Descriptor instead.
 func (*TimingRecords) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_status_proto_rawDescGZIP(), []int{12}
+	return file_cairn_v1_status_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TimingRecords) GetTimeUs() int64 {
@@ -1401,7 +1490,7 @@ type BatchTiming struct {
 
 func (x *BatchTiming) Reset() {
 	*x = BatchTiming{}
-	mi := &file_cairn_v1_status_proto_msgTypes[13]
+	mi := &file_cairn_v1_status_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1502,7 @@ func (x *BatchTiming) String() string {
 func (*BatchTiming) ProtoMessage() {}
 
 func (x *BatchTiming) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_status_proto_msgTypes[13]
+	mi := &file_cairn_v1_status_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1515,7 @@ func (x *BatchTiming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchTiming.ProtoReflect.Descriptor instead.
 func (*BatchTiming) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_status_proto_rawDescGZIP(), []int{13}
+	return file_cairn_v1_status_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BatchTiming) GetPartition() uint32 {
@@ -1503,7 +1592,7 @@ type HostCounters struct {
 
 func (x *HostCounters) Reset() {
 	*x = HostCounters{}
-	mi := &file_cairn_v1_status_proto_msgTypes[14]
+	mi := &file_cairn_v1_status_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1515,7 +1604,7 @@ func (x *HostCounters) String() string {
 func (*HostCounters) ProtoMessage() {}
 
 func (x *HostCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_status_proto_msgTypes[14]
+	mi := &file_cairn_v1_status_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1528,7 +1617,7 @@ func (x *HostCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostCounters.ProtoReflect.Descriptor instead.
 func (*HostCounters) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_status_proto_rawDescGZIP(), []int{14}
+	return file_cairn_v1_status_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HostCounters) GetTimeUs() int64 {
@@ -1717,7 +1806,7 @@ const file_cairn_v1_status_proto_rawDesc = "" +
 	"\requivocations\x18\r \x01(\x04R\requivocations\x12#\n" +
 	"\rhas_withdrawn\x18\x1e \x01(\bR\fhasWithdrawn\x12\x1f\n" +
 	"\vinactive_ms\x18) \x01(\x03R\n" +
-	"inactiveMs\"\xac\x04\n" +
+	"inactiveMs\"\x95\x05\n" +
 	"\fLedgerStatus\x12\x1f\n" +
 	"\vchain_count\x18\x01 \x01(\x04R\n" +
 	"chainCount\x12'\n" +
@@ -1730,7 +1819,14 @@ const file_cairn_v1_status_proto_rawDesc = "" +
 	"\x16savepoint_batch_height\x18\b \x01(\x04R\x14savepointBatchHeight\x12#\n" +
 	"\roldest_sender\x18\x14 \x01(\x04R\foldestSender\x12.\n" +
 	"\x13stream_gap_messages\x18\x1e \x01(\x04R\x11streamGapMessages\x12(\n" +
-	"\x10first_stream_gap\x18\x1f \x01(\tR\x0efirstStreamGap\"T\n" +
+	"\x10first_stream_gap\x18\x1f \x01(\tR\x0efirstStreamGap\x12'\n" +
+	"\x0fparked_messages\x18  \x01(\x04R\x0eparkedMessages\x12>\n" +
+	"\x0foverdue_inboxes\x18! \x03(\v2\x15.cairn.v1.ParkedChainR\x0eoverdueInboxes\"\x81\x01\n" +
+	"\vParkedChain\x12\x14\n" +
+	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12\x1a\n" +
+	"\bmessages\x18\x02 \x01(\x04R\bmessages\x12\x1b\n" +
+	"\toldest_ms\x18\x03 \x01(\x03R\boldestMs\x12#\n" +
+	"\roldest_sender\x18\x04 \x01(\x04R\foldestSender\"T\n" +
 	"\x10UnavailableChain\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x14\n" +
@@ -1789,7 +1885,7 @@ func file_cairn_v1_status_proto_rawDescGZIP() []byte {
 	return file_cairn_v1_status_proto_rawDescData
 }
 
-var file_cairn_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_cairn_v1_status_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_cairn_v1_status_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),  // 0: cairn.v1.GetStatusRequest
 	(*GetStatusResponse)(nil), // 1: cairn.v1.GetStatusResponse
@@ -1801,42 +1897,44 @@ var file_cairn_v1_status_proto_goTypes = []any{
 	(*BatchRange)(nil),        // 7: cairn.v1.BatchRange
 	(*ConsensusStatus)(nil),   // 8: cairn.v1.ConsensusStatus
 	(*LedgerStatus)(nil),      // 9: cairn.v1.LedgerStatus
-	(*UnavailableChain)(nil),  // 10: cairn.v1.UnavailableChain
-	(*RestoreStatus)(nil),     // 11: cairn.v1.RestoreStatus
-	(*TimingRecords)(nil),     // 12: cairn.v1.TimingRecords
-	(*BatchTiming)(nil),       // 13: cairn.v1.BatchTiming
-	(*HostCounters)(nil),      // 14: cairn.v1.HostCounters
-	nil,                       // 15: cairn.v1.NodeStatus.WarningsByKindEntry
-	nil,                       // 16: cairn.v1.RestoreStatus.InvalidItemsEntry
-	(*Node)(nil),              // 17: cairn.v1.Node
-	(*Reservation)(nil),       // 18: cairn.v1.Reservation
+	(*ParkedChain)(nil),       // 10: cairn.v1.ParkedChain
+	(*UnavailableChain)(nil),  // 11: cairn.v1.UnavailableChain
+	(*RestoreStatus)(nil),     // 12: cairn.v1.RestoreStatus
+	(*TimingRecords)(nil),     // 13: cairn.v1.TimingRecords
+	(*BatchTiming)(nil),       // 14: cairn.v1.BatchTiming
+	(*HostCounters)(nil),      // 15: cairn.v1.HostCounters
+	nil,                       // 16: cairn.v1.NodeStatus.WarningsByKindEntry
+	nil,                       // 17: cairn.v1.RestoreStatus.InvalidItemsEntry
+	(*Node)(nil),              // 18: cairn.v1.Node
+	(*Reservation)(nil),       // 19: cairn.v1.Reservation
 }
 var file_cairn_v1_status_proto_depIdxs = []int32{
 	2,  // 0: cairn.v1.GetStatusResponse.status:type_name -> cairn.v1.NodeStatus
-	12, // 1: cairn.v1.GetStatusResponse.timing:type_name -> cairn.v1.TimingRecords
-	17, // 2: cairn.v1.NodeStatus.node:type_name -> cairn.v1.Node
+	13, // 1: cairn.v1.GetStatusResponse.timing:type_name -> cairn.v1.TimingRecords
+	18, // 2: cairn.v1.NodeStatus.node:type_name -> cairn.v1.Node
 	4,  // 3: cairn.v1.NodeStatus.partitions:type_name -> cairn.v1.PartitionStatus
-	15, // 4: cairn.v1.NodeStatus.warnings_by_kind:type_name -> cairn.v1.NodeStatus.WarningsByKindEntry
-	18, // 5: cairn.v1.NodeStatus.reservations:type_name -> cairn.v1.Reservation
-	18, // 6: cairn.v1.NodeStatus.expired_reservations:type_name -> cairn.v1.Reservation
+	16, // 4: cairn.v1.NodeStatus.warnings_by_kind:type_name -> cairn.v1.NodeStatus.WarningsByKindEntry
+	19, // 5: cairn.v1.NodeStatus.reservations:type_name -> cairn.v1.Reservation
+	19, // 6: cairn.v1.NodeStatus.expired_reservations:type_name -> cairn.v1.Reservation
 	3,  // 7: cairn.v1.NodeStatus.cpu:type_name -> cairn.v1.CpuStatus
 	6,  // 8: cairn.v1.PartitionStatus.log:type_name -> cairn.v1.LogStatus
 	8,  // 9: cairn.v1.PartitionStatus.consensus:type_name -> cairn.v1.ConsensusStatus
 	9,  // 10: cairn.v1.PartitionStatus.ledger:type_name -> cairn.v1.LedgerStatus
-	11, // 11: cairn.v1.PartitionStatus.restore:type_name -> cairn.v1.RestoreStatus
+	12, // 11: cairn.v1.PartitionStatus.restore:type_name -> cairn.v1.RestoreStatus
 	5,  // 12: cairn.v1.PartitionStatus.traffic:type_name -> cairn.v1.TrafficStatus
 	7,  // 13: cairn.v1.LogStatus.intact_ranges:type_name -> cairn.v1.BatchRange
 	7,  // 14: cairn.v1.LogStatus.missing_ranges:type_name -> cairn.v1.BatchRange
 	7,  // 15: cairn.v1.LogStatus.confirmed_ranges:type_name -> cairn.v1.BatchRange
-	10, // 16: cairn.v1.LedgerStatus.unavailable_chains:type_name -> cairn.v1.UnavailableChain
-	16, // 17: cairn.v1.RestoreStatus.invalid_items:type_name -> cairn.v1.RestoreStatus.InvalidItemsEntry
-	13, // 18: cairn.v1.TimingRecords.batches:type_name -> cairn.v1.BatchTiming
-	14, // 19: cairn.v1.TimingRecords.host_counters:type_name -> cairn.v1.HostCounters
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	11, // 16: cairn.v1.LedgerStatus.unavailable_chains:type_name -> cairn.v1.UnavailableChain
+	10, // 17: cairn.v1.LedgerStatus.overdue_inboxes:type_name -> cairn.v1.ParkedChain
+	17, // 18: cairn.v1.RestoreStatus.invalid_items:type_name -> cairn.v1.RestoreStatus.InvalidItemsEntry
+	14, // 19: cairn.v1.TimingRecords.batches:type_name -> cairn.v1.BatchTiming
+	15, // 20: cairn.v1.TimingRecords.host_counters:type_name -> cairn.v1.HostCounters
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_status_proto_init() }
@@ -1854,7 +1952,7 @@ func file_cairn_v1_status_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_status_proto_rawDesc), len(file_cairn_v1_status_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,22 +1,25 @@
 package inbox
 
 import (
-	"math"
-
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 )
 
-// FindFirstParked returns the sequence of the oldest message from sender to recipient in messages, which is a
-// result of Inbox.Map, or the maximum sequence if there is none. Any goroutine may call it.
-func FindFirstParked(messages merkle.Map, recipient, sender protocol.ChainID) (protocol.Sequence, error) {
-	queue, first := queueID{recipient, sender}, protocol.Sequence(math.MaxUint64)
+// ReadQueue returns the oldest message from sender to recipient in messages, which is a result of Inbox.Map, and
+// their number or maxCount, whichever is less. maxCount must be positive. Any goroutine may call it.
+func ReadQueue(messages merkle.Map, recipient, sender protocol.ChainID, maxCount uint64) (oldest Entry, count uint64, err error) {
+	queue := queueID{recipient, sender}
 	start := queue.encodeKey(0)
-	err := messages.Iterate(start[:], func(key, value []byte) bool {
-		if found := decodeItem(key, value); found.queueID == queue {
-			first = found.sequence
+	err = messages.Iterate(start[:], func(key, value []byte) bool {
+		found := decodeItem(key, value)
+		if found.queueID != queue {
+			return false
 		}
-		return false
+		if count == 0 {
+			oldest = decodeEntry(found.sequence, value)
+		}
+		count++
+		return count < maxCount
 	})
-	return first, err
+	return oldest, count, err
 }

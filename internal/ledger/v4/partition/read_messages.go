@@ -39,9 +39,18 @@ func (p *Partition) ReadMessageState(query engine.MessageQuery) (load func() (en
 		if query.Sender == nil || state.ParkedCount == 0 {
 			return loaded, nil
 		}
-		// A chain consumes the messages of one sender in order, so only the first parked one matters.
-		firstParked, err := inbox.FindFirstParked(messages, query.Chain, *query.Sender)
-		loaded.Received = min(loaded.Received, firstParked-1)
+		maxCount := uint64(1)
+		if query.CountsParked {
+			maxCount = engine.MaxCountedParked
+		}
+		oldest, count, err := inbox.ReadQueue(messages, query.Chain, *query.Sender, maxCount)
+		if count > 0 { // A chain consumes the messages of one sender in order.
+			loaded.Received = oldest.Sequence - 1
+		}
+		if count > 0 && query.CountsParked {
+			loaded.ParkedFromSender = count
+			loaded.OldestParked = &protocol.OutboxEntry{Message: oldest.Message.Message, BlockHeight: oldest.BlockHeight, Timestamp: oldest.ParkTime}
+		}
 		return loaded, err
 	}, nil
 }
@@ -124,7 +133,7 @@ func selectPage(messages []v4.Message, start v4.Message, limit int) (page []v4.M
 	return page[:min(len(page), limit)]
 }
 
-// findSendingBatch returns the zero value if the outcome of the input that has sent message has expired.
+// findSendingBatch returns height 0 and an upper bound on the time if the outcome of the input that has sent message has expired.
 func (p *Partition) findSendingBatch(message *protocol.Message) v4.SegmentHeader {
 	var record Record
 	switch {
@@ -135,5 +144,5 @@ func (p *Partition) findSendingBatch(message *protocol.Message) v4.SegmentHeader
 	default:
 		record, _ = p.findRecord(newOperationKey(message.Payer, message.OperationID))
 	}
-	return record.Batch
+	return cmp.Or(record.Batch, v4.SegmentHeader{Timestamp: p.outcomes.GetState().CoveredFrom})
 }

@@ -1,12 +1,14 @@
 package partition_test
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/partition"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
@@ -75,7 +77,33 @@ func (n *testNetwork) requireDelivery(expected partition.DeliveryStatus, message
 	status, record, err := n.getReplica(0, message.Recipient).FindDelivery(message, sendTime)
 	require.NoError(n.t, err)
 	require.Equal(n.t, expected, status)
+	require.Equal(n.t, expected, n.inferDelivery(message, sendTime), "ReadMessageState")
 	return record
+}
+
+// inferDelivery is FindDelivery from the state that the API traces credits with.
+func (n *testNetwork) inferDelivery(message *protocol.Message, sendTime protocol.Timestamp) partition.DeliveryStatus {
+	query := engine.MessageQuery{Chain: message.Recipient, Sender: &message.Sender, Leg: new(message.GetLegID()), CountsParked: true}
+	if message.Sender == message.Payer {
+		query.Recipient = &message.Recipient // A relay is asked for the next hop.
+	}
+	load, err := n.getReplica(0, message.Recipient).ReadMessageState(query)
+	require.NoError(n.t, err)
+	state, err := load()
+	require.NoError(n.t, err)
+	switch {
+	case state.Received < message.Sequence && state.ParkedFromSender > 0:
+		return partition.DeliveryParked
+	case state.Received < message.Sequence:
+		return partition.DeliveryInStream
+	case state.IsRefunded:
+		return partition.DeliveryRefunded
+	case state.SendTime != 0:
+		return partition.DeliveryForwarded
+	case state.UnknownUntil >= sendTime:
+		return partition.DeliveryUnknown
+	}
+	return partition.DeliveryConsumed
 }
 
 // checkpointUndeliveredPayments leaves 4,000 payments of a merchant only in its unfinished record, and in no log tail.
@@ -177,6 +205,33 @@ func TestStoppedChainAnswersNothingAndIsExcluded(t *testing.T) {
 	require.ErrorIs(t, err, partition.ErrChainUnavailable)
 	_, _, err = stopped.FindDelivery(n.findFirstCredit(relayed))
 	require.ErrorIs(t, err, partition.ErrChainUnavailable)
+	_, err = stopped.ReadMessageState(engine.MessageQuery{Chain: relay})
+	require.ErrorIs(t, err, partition.ErrChainUnavailable)
+	_, err = stopped.ListOutbox(relay, 0, 0, 1)
+	require.ErrorIs(t, err, partition.ErrChainUnavailable)
+}
+
+func TestOutboxPagesListEachMessageOnceInOrder(t *testing.T) {
+	n, merchant := checkpointUndeliveredPayments(t)
+	source := n.getReplica(0, merchant)
+	var expected, listed []protocol.Message
+	for _, message := range source.Streams().AppendUnfinished(nil, merchant) {
+		expected = append(expected, message.Message)
+	}
+	slices.SortStableFunc(expected, func(a, b protocol.Message) int { return cmp.Compare(a.Recipient, b.Recipient) })
+	for last := (protocol.Message{}); ; last = listed[len(listed)-1] {
+		page, err := source.ListOutbox(merchant, last.Recipient, last.Sequence+1, 333)
+		require.NoError(t, err)
+		if len(page) == 0 {
+			break
+		}
+		for _, entry := range page {
+			require.NotZero(t, entry.Timestamp)
+			listed = append(listed, entry.Message)
+		}
+	}
+	require.Len(t, listed, 4000)
+	require.Equal(t, expected, listed)
 }
 
 func TestUnreadableRecordPageStopsOnlyItsChain(t *testing.T) {

@@ -101,7 +101,7 @@ function describeChannel(channel) {
   if (!channel) return { State: "acknowledged meanwhile" };
   return {
     To: createChainLink(channel.recipient),
-    State: channel.undelivered_id ? "not delivered" : "credited; only its ack is missing",
+    State: channel.undelivered_id || channel.inbox_messages ? "not delivered" : "credited; only its ack is missing",
     Age: formatDuration(channel.undelivered_age_ms ?? channel.oldest_age_ms),
     ID: createCode(channel.undelivered_id ?? channel.oldest_id),
     Cause: channel.explanation,
