@@ -79,6 +79,10 @@ func (x *Executor) NextHeight() protocol.BatchHeight {
 
 // Commit implements engine.BatchExecutor.
 func (x *Executor) Commit(executed engine.Execution, certificate *protocol.Certificate) error {
+	// The partitions of a node share the store, and this one may not write to it before its next savepoint (P3).
+	if err := x.store.Pages.Err(); err != nil {
+		x.stopAll(err)
+	}
 	if x.failure != nil {
 		return x.failure
 	}
