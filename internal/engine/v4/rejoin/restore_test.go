@@ -284,3 +284,23 @@ func (j *recordingJob) storeAnswers(_ []item, answers [][]byte, _ int) outcome {
 }
 
 func (j *recordingJob) finishUnits(err error) { j.isFinished = err == nil }
+
+func TestFilesThatTheStoreHasNotCommittedAreIgnored(t *testing.T) {
+	network := newSmallNetwork(t)
+	old, oldHeader := network.addSources(1)[0], *network.executor.Header()
+	network.addBatch(false, newTransfer(10, 20, 1))
+	network.addSavepoint()
+	network.addSources(2)
+	// No page has changed, so the first write of the checkpoint store is the commit.
+	old.faults.Set(fault.Settings{FailWrites: fault.Rule{Probability: 1}})
+	old.startRestore()
+	require.True(t, network.scheduler.RunUntil(time.Minute, old.isDone))
+	require.ErrorContains(t, old.results[0], "commit restore")
+	require.Equal(t, oldHeader.Height+1, old.stores[0].Rows.FindLatest().Height)
+	old.faults.Set(fault.Settings{})
+	old.killProcess(1)
+	old.startProcess()
+	require.Equal(t, oldHeader, network.loadState(0, old.stores[0]).Certificate.Header)
+	old.startRestore()
+	old.requireExactCopy()
+}
