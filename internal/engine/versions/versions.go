@@ -3,7 +3,6 @@
 package versions
 
 import (
-	"errors"
 	"log/slog"
 	"math/rand/v2"
 
@@ -59,28 +58,28 @@ type implementation struct {
 	commitAccounts func(*protocol.Genesis, genesis.Accounts) error
 	importGenesis  func(*protocol.Genesis, protocol.PartitionID, genesis.Accounts, *storage.PartitionStore) error
 
-	exportState func(*storage.PartitionStore, *protocol.Header, engine.FrameTaskRunner) (uint64, error)
-	importState func(*storage.PartitionStore, *protocol.Certificate, func() ([]byte, error)) (engine.ImportedState, error)
+	exportState func(*protocol.Network, *storage.PartitionStore, *protocol.Header, engine.FrameTaskRunner) (uint64, error)
+	importState func(*protocol.Network, *storage.PartitionStore, *protocol.Certificate, func() ([]byte, error)) (engine.ImportedState, error)
 }
-
-var errNoStateFile = errors.New("a snapshot file cannot hold the state of protocol version 4 yet")
 
 // implementations is in ascending order. A replica stops before an epoch above protocol.EpochRecord.GetMaxVersion.
 var implementations = []implementation{
 	{
 		firstVersion: protocol.Version1, newEngine: newVersion3Engine, decodeBatch: v3.DecodeBatch,
 		commitAccounts: genesis.CommitAccounts, importGenesis: genesis.ImportPartition,
-		exportState: v3.ExportState, importState: v3.ImportState,
+		exportState: func(_ *protocol.Network, store *storage.PartitionStore, pivot *protocol.Header, runTasks engine.FrameTaskRunner) (uint64, error) {
+			return v3.ExportState(store, pivot, runTasks)
+		},
+		importState: func(
+			_ *protocol.Network, store *storage.PartitionStore, pivot *protocol.Certificate, readFrame func() ([]byte, error),
+		) (engine.ImportedState, error) {
+			return v3.ImportState(store, pivot, readFrame)
+		},
 	},
 	{
 		firstVersion: protocol.Version4, newEngine: newVersion4Engine, decodeBatch: v4.DecodeBatch,
 		commitAccounts: genesis.CommitRows, importGenesis: durable.ImportGenesis,
-		exportState: func(*storage.PartitionStore, *protocol.Header, engine.FrameTaskRunner) (uint64, error) {
-			return 0, errNoStateFile
-		},
-		importState: func(*storage.PartitionStore, *protocol.Certificate, func() ([]byte, error)) (engine.ImportedState, error) {
-			return engine.ImportedState{}, errNoStateFile
-		},
+		exportState: durable.ExportState, importState: durable.ImportState,
 	},
 }
 
@@ -152,7 +151,7 @@ func RemoveSavepointsFrom(store *storage.PartitionStore, height protocol.BatchHe
 func ExportState(
 	verifier *protocol.Verifier, store *storage.PartitionStore, pivot *protocol.Header, runTasks engine.FrameTaskRunner,
 ) (unfinishedMessages uint64, err error) {
-	return selectImplementation(findHeaderVersion(verifier, pivot)).exportState(store, pivot, runTasks)
+	return selectImplementation(findHeaderVersion(verifier, pivot)).exportState(verifier.Network(), store, pivot, runTasks)
 }
 
 // ImportState reads exactly the frames that ExportState has written for pivot, and verifies them against it.
@@ -160,7 +159,7 @@ func ExportState(
 func ImportState(
 	verifier *protocol.Verifier, store *storage.PartitionStore, pivot *protocol.Certificate, readFrame func() ([]byte, error),
 ) (engine.ImportedState, error) {
-	return selectImplementation(findHeaderVersion(verifier, &pivot.Header)).importState(store, pivot, readFrame)
+	return selectImplementation(findHeaderVersion(verifier, &pivot.Header)).importState(verifier.Network(), store, pivot, readFrame)
 }
 
 // CommitAccounts sets the fields of document that follow from accounts, by the rules of its protocol version.

@@ -18,23 +18,19 @@ const importBytes = 8 << 20
 // ImportGenesis durably stores the state of a partition at height 0 as the only savepoint of pages.
 // It commits nothing unless accounts match document.
 func ImportGenesis(document *protocol.Genesis, id protocol.PartitionID, accounts genesis.Accounts, pages *storage.PartitionStore) error {
-	store, err := Open(pages)
+	writer, err := newRowWriter(pages)
 	if err != nil {
 		return err
 	}
-	writer := &rowWriter{store: store, restore: store.Rows.StartRestore(), snapshots: new(savepoint.Changes)}
 	defer writer.restore.Abort()
 	built, err := genesis.WriteRows(document, id, accounts, writer)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(writer.flushPages(), writer.flushSnapshots()); err != nil {
-		return err
-	}
 	description := savepoint.Description{
 		ManifestRoot: built.Manifest.Root(), OutlineProof: built.Manifest.ProveOutline(), Record: built.Record,
 	}
-	return store.CommitRestore(writer.restore, document.Certificate(id), description, nil)
+	return writer.commitSavepoint(document.Certificate(id), description)
 }
 
 // rowWriter implements genesis.RowWriter in memory that does not depend on the number of chains.
@@ -47,8 +43,28 @@ type rowWriter struct {
 	snapshotCount int
 }
 
+func newRowWriter(pages *storage.PartitionStore) (*rowWriter, error) {
+	store, err := Open(pages)
+	if err != nil {
+		return nil, err
+	}
+	return &rowWriter{store: store, restore: store.Rows.StartRestore(), snapshots: new(savepoint.Changes)}, nil
+}
+
+func (w *rowWriter) commitSavepoint(certificate *protocol.Certificate, description savepoint.Description) error {
+	defer w.restore.Abort()
+	if err := errors.Join(w.flushPages(), w.flushSnapshots()); err != nil {
+		return err
+	}
+	return w.store.CommitRestore(w.restore, certificate, description, nil)
+}
+
 func (w *rowWriter) WriteRecordPage(id protocol.ChainID, page merkle.Page) error {
-	w.pages = append(w.pages, storage.Item{Key: w.store.LocatePage(RecordsOf(id), page.Ref), Data: page.Data})
+	return w.writePage(RecordsOf(id), page)
+}
+
+func (w *rowWriter) writePage(id MapID, page merkle.Page) error {
+	w.pages = append(w.pages, storage.Item{Key: w.store.LocatePage(id, page.Ref), Data: page.Data})
 	w.pageBytes += len(page.Data)
 	if w.pageBytes < importBytes {
 		return nil

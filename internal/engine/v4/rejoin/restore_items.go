@@ -38,7 +38,8 @@ func decodeHeader(network *protocol.Network, pivot *protocol.Header, answer []by
 	if header.outline, err = proof.VerifyOutline(pivot.ManifestRoot); err != nil {
 		return nil, err
 	}
-	header.state, err = partition.VerifySavepointRecord(network, pivot, header.record)
+	record, err := partition.VerifySavepointRecord(network, pivot, header.record)
+	header.state = record.State
 	return header, err
 }
 
@@ -145,12 +146,11 @@ func (r *restore) storeHeader(answer []byte, result *outcome) error {
 }
 
 func (r *restore) storePiece(index int, answer []byte, result *outcome) error {
-	if err := r.loader.Chains.AddPiece(index, answer, r.files); errors.Is(err, pieces.ErrInvalid) {
+	err := r.loader.Chains.AddPiece(index, answer, r.files)
+	if errors.Is(err, pieces.ErrInvalid) {
 		return err
-	} else if err != nil {
-		result.err = err
-		return nil
 	}
+	result.err = err
 	chains := r.header.outline.Pieces[index].Chains
 	result.units = planMissingChains(r.loader.Chains.ListMissing(chains), r.pages.unitBytes)
 	r.planMaps(result, r.loader.TakeRoots(chains))

@@ -85,17 +85,26 @@ func NewLoader(state v4.LogState, outline []byte) (*Loader, error) {
 	return loader, nil
 }
 
-// AddPiece verifies that segments are those of the piece with the given index in ListPieces, and
-// retains their bytes. The error wraps ErrInvalidData.
-func (l *Loader) AddPiece(index int, segments [][]byte) error {
+// VerifyPiece checks that segments are those of the piece with the given index in ListPieces, and returns
+// their hashes. The error wraps ErrInvalidData.
+func (l *Loader) VerifyPiece(index int, segments [][]byte) ([]v4.Hash, error) {
 	if index < 0 || index >= len(l.pieces) {
-		return fmt.Errorf("%w: piece index is %d, expected less than %d", ErrInvalidData, index, len(l.pieces))
+		return nil, fmt.Errorf("%w: piece index is %d, expected less than %d", ErrInvalidData, index, len(l.pieces))
 	}
 	leaves := make([]v4.Hash, len(segments))
 	multihash.ComputeDigests(leaves, segments)
 	frontier := l.frontiers[index]
 	if frontier.AppendLeaves(leaves); frontier != l.frontiers[index+1] {
-		return fmt.Errorf("%w: segments %d to %d differ from the outline", ErrInvalidData, l.pieces[index].Start, l.pieces[index].End-1)
+		return nil, fmt.Errorf("%w: segments %d to %d differ from the outline", ErrInvalidData, l.pieces[index].Start, l.pieces[index].End-1)
+	}
+	return leaves, nil
+}
+
+// AddPiece is VerifyPiece, and retains the bytes of valid segments.
+func (l *Loader) AddPiece(index int, segments [][]byte) error {
+	leaves, err := l.VerifyPiece(index, segments)
+	if err != nil {
+		return err
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

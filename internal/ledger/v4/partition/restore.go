@@ -69,47 +69,43 @@ func NewRestorer(config Config, pivot *protocol.Header, record []byte) (*Restore
 	return r, nil
 }
 
-// VerifySavepointRecord checks all of a result of AppendSavepointRecord against a certified pivot, and returns the
-// state in it, which names the pages that NewRestorer will read. The error wraps ErrInvalidSnapshot.
-func VerifySavepointRecord(network *protocol.Network, pivot *protocol.Header, record []byte) (v4.PartitionState, error) {
-	verified, err := verifyRecord(&network.Parameters, pivot, record)
-	return verified.state, err
-}
-
-type savepointRecord struct {
-	state     v4.PartitionState
+// SavepointRecord is a verified result of AppendSavepointRecord.
+type SavepointRecord struct {
+	// State names the pages that NewRestorer reads.
+	State     v4.PartitionState
+	Outcomes  *outcomes.Loader
 	frontiers []byte
-	outcomes  *outcomes.Loader
 }
 
-func verifyRecord(parameters *protocol.Parameters, pivot *protocol.Header, record []byte) (verified savepointRecord, err error) {
+// VerifySavepointRecord checks all of record against a certified pivot, and reads no page. The error wraps ErrInvalidSnapshot.
+func VerifySavepointRecord(network *protocol.Network, pivot *protocol.Header, record []byte) (verified SavepointRecord, err error) {
 	reader := codec.NewReader(record)
-	verified.state.Decode(reader)
+	verified.State.Decode(reader)
 	verified.frontiers = reader.ReadBytes(stream.MaxSnapshotBytes)
 	outline := reader.ReadBytes(maxOutlineBytes)
-	if hash := verified.state.ComputeHash(); hash != pivot.StateHash {
+	if hash := verified.State.ComputeHash(); hash != pivot.StateHash {
 		reader.Failf("the partition's state has hash %s, expected %s", hash, pivot.StateHash)
 	}
 	err = reader.Finish()
 	if err == nil {
-		_, err = stream.NewRebuilder(parameters, pivot, verified.frontiers, merkle.Ref{}, nil)
+		_, err = stream.NewRebuilder(&network.Parameters, pivot, verified.frontiers, merkle.Ref{}, nil)
 	}
 	if err == nil {
-		verified.outcomes, err = outcomes.NewLoader(verified.state.Outcomes, outline)
+		verified.Outcomes, err = outcomes.NewLoader(verified.State.Outcomes, outline)
 	}
 	if err != nil {
-		return savepointRecord{}, fmt.Errorf("%w: %w", ErrInvalidSnapshot, err)
+		return SavepointRecord{}, fmt.Errorf("%w: %w", ErrInvalidSnapshot, err)
 	}
 	return verified, nil
 }
 
 func (r *Restorer) openRecord(record []byte) error {
 	p, parameters := r.partition, &r.partition.config.Network.Parameters
-	verified, err := verifyRecord(parameters, &p.header, record)
+	verified, err := VerifySavepointRecord(p.config.Network, &p.header, record)
 	if err != nil {
 		return err
 	}
-	p.state, r.outcomes = verified.state, verified.outcomes
+	p.state, r.outcomes = verified.State, verified.Outcomes
 	r.streams, err = stream.NewRebuilder(parameters, &p.header, verified.frontiers, p.state.Refunds, p.config.Pages.OpenRefundPages())
 	if err != nil {
 		return err
