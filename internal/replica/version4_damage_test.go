@@ -128,6 +128,7 @@ func TestVersion4ExecutesAChainThatIsRepairedBeforeTheVote(t *testing.T) {
 			// A sibling's report suspends the votes, but not the validation.
 			siblings := &voter.recovery.siblings
 			siblings.reports = append(siblings.reports, receivedSiblingReport{siblingReport{state: recovery.StateRefused}, c.Now()})
+			voter.recovery.tips.siblings = append(voter.recovery.tips.siblings, siblingTip{})
 			voter.recovery.updateDecision()
 			transfer := c.newTransfer(payer, 2, 0)
 			if isForged {
