@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"slices"
+
+	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 )
 
 // ErrBatchPruned tells FindCut that no source holds a batch. It then reads no earlier one.
@@ -15,6 +17,8 @@ type CutSource struct {
 	LastHeight BatchHeight
 	// IsRunning reports that the partition can discard no batch. It has lost none either, unless MayBeRolledBack.
 	IsRunning, MayBeRolledBack bool
+	// MayHaveContinued reports that the partition can have certified batches since a rollback, for up to one operation TTL.
+	MayHaveContinued bool
 	// ReadBatch returns a verified batch.
 	ReadBatch func(BatchHeight) (*CertifiedBatch, error)
 }
@@ -33,6 +37,17 @@ type Cut struct {
 type channelEvent struct {
 	message   Ack
 	isReceipt bool
+	// content is set from Version4 on, in which a partition can have sent another message with the same sequence after a rollback.
+	content Hash
+}
+
+// newSendingEvent returns the event that message needs. It is in body, or has arrived with body.
+func newSendingEvent(body *Body, message *Message) channelEvent {
+	event := channelEvent{message: Ack{message.Sender, message.Recipient, message.Sequence}}
+	if body.Original != nil {
+		event.content = merkle.ComputeHash(message.AppendTo(nil))
+	}
+	return event
 }
 
 // cutDependency is a batch that needs an event of another partition.
@@ -45,6 +60,7 @@ type cutDependency struct {
 // cutPartition is the state of one partition in FindCut. Its tail is the batches that the cut may discard.
 type cutPartition struct {
 	CutSource
+	// lastTimestamp is not above that of any batch that the partition has lost.
 	lastTimestamp Timestamp
 	tailStart     BatchHeight
 	// requiredHeights holds, for each batch of the tail, the height that it needs of each partition.
@@ -82,10 +98,6 @@ func (s *cutSearch) readBatch(partition int, height BatchHeight) (*CertifiedBatc
 	if err != nil {
 		return nil, fmt.Errorf("partition %d: batch %d: %w", partition, height, err)
 	}
-	if header := &batch.Certificate.Header; header.HasVersion(Version4) { // It has streams instead of channels.
-		return nil, fmt.Errorf("%w: batch %d of partition %d has protocol version %d, expected at most %d",
-			ErrInvalidBody, height, partition, header.GetVersion(), Version3)
-	}
 	return batch, nil
 }
 
@@ -108,6 +120,9 @@ func (s *cutSearch) locateTails() error {
 			return err
 		}
 		p.lastTimestamp, p.tailStart = last.Certificate.Header.Timestamp, p.LastHeight+1
+		if p.MayHaveContinued {
+			p.lastTimestamp = p.lastTimestamp.Add(-s.network.OperationTTL)
+		}
 		if p.mayHaveLostBatches() {
 			bound.timestamp = min(bound.timestamp, p.lastTimestamp)
 		}
@@ -183,14 +198,26 @@ func (s *cutSearch) addTailBatch(batch KnownBatch, body *Body) {
 		}
 	})
 	for _, ack := range body.IncomingAcks {
-		s.requireEvent(channelEvent{ack, true}, cutDependency{batch: batch})
+		s.requireEvent(channelEvent{message: ack, isReceipt: true}, cutDependency{batch: batch})
+	}
+	requireMessages := func(messages []Message) {
+		for index := range messages {
+			// A message is not older than the execution of its operation.
+			earliest := messages[index].OperationID.Timestamp().Add(-s.network.OperationTTL)
+			s.requireEvent(newSendingEvent(body, &messages[index]), cutDependency{batch, earliest})
+		}
+	}
+	if body.Original != nil {
+		arrivals, ackBatches := body.Original.ListSources(&s.network.Parameters)
+		requireMessages(arrivals)
+		for _, source := range ackBatches {
+			s.requireHeight(batch, source.Partition, source.Height)
+		}
 	}
 	for index := range body.Blocks {
 		block := &body.Blocks[index]
-		for _, message := range block.Consumed {
-			// A message is not older than the execution of its operation.
-			earliest := message.OperationID.Timestamp().Add(-s.network.OperationTTL)
-			s.requireEvent(channelEvent{Ack{message.Sender, message.Recipient, message.Sequence}, false}, cutDependency{batch, earliest})
+		if body.Original == nil {
+			requireMessages(block.Consumed)
 		}
 		if change := block.FindCommitteeChange(); change != nil {
 			for _, readiness := range change.Readiness {
@@ -219,14 +246,18 @@ func (s *cutSearch) locateEvent(event channelEvent) PartitionID {
 func (s *cutSearch) visitEvents(body *Body, visit func(channelEvent)) {
 	visitMessages := func(messages []Message, isReceipt bool) {
 		for index := range messages {
-			if message := (Ack{messages[index].Sender, messages[index].Recipient, messages[index].Sequence}); s.isChannelAffected(message) {
-				visit(channelEvent{message, isReceipt})
+			if message := &messages[index]; s.isChannelAffected(Ack{Sender: message.Sender, Recipient: message.Recipient}) {
+				event := newSendingEvent(body, message)
+				event.isReceipt = isReceipt
+				visit(event)
 			}
 		}
 	}
 	for index := range body.Blocks {
 		visitMessages(body.Blocks[index].Outgoing, false)
-		visitMessages(body.Blocks[index].Consumed, true)
+		if body.Original == nil { // From Version4 on, an ack names its batch.
+			visitMessages(body.Blocks[index].Consumed, true)
+		}
 	}
 }
 
@@ -263,7 +294,7 @@ func (s *cutSearch) searchBeforeTails() error {
 	for event, dependency := range s.unresolved {
 		if source := &s.partitions[s.locateEvent(event)]; !source.mayHaveLostBatches() || dependency.batch.Timestamp < source.lastTimestamp {
 			delete(s.unresolved, event) // No lost batch is old enough to hold it.
-		} else if _, isSentInTail := s.unusedEvents[channelEvent{event.message, false}]; event.isReceipt && isSentInTail {
+		} else if _, isSentInTail := s.unusedEvents[channelEvent{message: event.message}]; event.isReceipt && isSentInTail {
 			// The receipt is not older than the sending, so it is not before the tails.
 			s.unresolved[event] = cutDependency{dependency.batch, math.MaxInt64}
 		} else if event.isReceipt {
@@ -273,7 +304,7 @@ func (s *cutSearch) searchBeforeTails() error {
 	// An ack names no operation, so the sending of its message bounds the search for the receipt.
 	for id := range s.partitions {
 		err := s.visitEarlierEvents(id, func(Timestamp) bool { return ackCounts[id] > 0 }, func(event channelEvent, header *Header) {
-			receipt := channelEvent{event.message, true}
+			receipt := channelEvent{message: event.message, isReceipt: true}
 			if dependency, found := s.unresolved[receipt]; found && !event.isReceipt {
 				s.unresolved[receipt] = cutDependency{dependency.batch, header.Timestamp}
 				ackCounts[id]--

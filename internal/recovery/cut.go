@@ -11,6 +11,8 @@ type Prefix struct {
 // Outgoing is a stream as its source knows it.
 type Outgoing struct {
 	Acknowledged, Sent Prefix
+	// AckHeight is that of the destination's batch that the latest ack names. The next ack must name a higher one.
+	AckHeight protocol.BatchHeight
 	// Proven holds further prefixes that are proven to be prefixes of Sent. The check needs the one with the consumed length.
 	Proven []Prefix
 	// HasGap reports that the node lacks messages of the stream, as of a refused chain, and so cannot prove every prefix.
@@ -72,7 +74,10 @@ func checkCut(e *Evidence) *cutCheck {
 	tips := listTips(e)
 	check := &cutCheck{Evidence: e, finding: Decision{Cause: CauseSettled}, isChecked: make([]bool, len(tips))}
 	for id, tip := range tips {
-		check.isChecked[id] = tip != nil && tips[e.Self] != nil
+		if own := tips[e.Self]; tip != nil && own != nil {
+			// A partition that votes can still use a lost batch of Self, unless it has confirmed the own tip.
+			check.isChecked[id] = tip == own || tip.IsFinal || e.Partitions[id].ConfirmedHash == own.HeaderHash
+		}
 	}
 	for source, tip := range tips {
 		for destination, other := range tips {
@@ -139,7 +144,7 @@ func (c *cutCheck) compareStream(source, destination protocol.PartitionID, outgo
 	switch expected, isKnown := outgoing.findPrefix(consumed.Length); {
 	case consumed.Length > outgoing.Sent.Length:
 		c.reportShortTip(CauseInconsistentStream, source, destination)
-	case consumed.Length < outgoing.Acknowledged.Length:
+	case consumed.Length < outgoing.Acknowledged.Length || c.Partitions[destination].Tip.Height < outgoing.AckHeight:
 		c.reportShortTip(CauseInconsistentStream, destination, source)
 	case isKnown && expected != consumed:
 		c.reportFinding(CauseInconsistentStream, source, destination)

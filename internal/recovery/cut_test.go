@@ -19,7 +19,7 @@ func newCommittee(epoch protocol.Epoch) Committee {
 func newConsistentEvidence() *Evidence {
 	source := &Tip{
 		Height: 50, IsFinal: true, Committee: newCommittee(2), Consumed: make([]Prefix, 2),
-		Outgoing: []Outgoing{1: {Acknowledged: newPrefix(3), Sent: newPrefix(9), Proven: []Prefix{newPrefix(5)}}},
+		Outgoing: []Outgoing{1: {Acknowledged: newPrefix(3), Sent: newPrefix(9), AckHeight: 30, Proven: []Prefix{newPrefix(5)}}},
 		Change:   &CommitteeChange{Previous: newCommittee(1), Next: newCommittee(2), ReadinessHeights: []protocol.BatchHeight{40, 40}},
 	}
 	destination := &Tip{Height: 40, IsFinal: true, Committee: newCommittee(1), Outgoing: make([]Outgoing, 2), Consumed: []Prefix{newPrefix(5), {}}}
@@ -31,13 +31,14 @@ func TestCutCheckNamesThePartitionThatHasLostSomething(t *testing.T) {
 		alterTips func(source, destination *Tip)
 		expected  Decision
 	}{
-		"consistent":          {func(_, _ *Tip) {}, Decision{Cause: CauseSettled}},
-		"everything consumed": {func(_, d *Tip) { d.Consumed[0] = newPrefix(9) }, Decision{Cause: CauseSettled}},
-		"everything acked":    {func(_, d *Tip) { d.Consumed[0] = newPrefix(3) }, Decision{Cause: CauseSettled}},
-		"lost debit":          {func(_, d *Tip) { d.Consumed[0] = newPrefix(10) }, Decision{CauseInconsistentStream, 0}},
-		"lost credit":         {func(_, d *Tip) { d.Consumed[0] = newPrefix(2) }, Decision{CauseInconsistentStream, 1}},
-		"replaced messages":   {func(_, d *Tip) { d.Consumed[0].Accumulator[1] = 1 }, Decision{CauseInconsistentStream, 0}},
-		"unproven prefix":     {func(s, _ *Tip) { s.Outgoing[1].Proven = nil }, Decision{CauseMissingTip, 1}},
+		"consistent":            {func(_, _ *Tip) {}, Decision{Cause: CauseSettled}},
+		"everything consumed":   {func(_, d *Tip) { d.Consumed[0] = newPrefix(9) }, Decision{Cause: CauseSettled}},
+		"everything acked":      {func(_, d *Tip) { d.Consumed[0] = newPrefix(3) }, Decision{Cause: CauseSettled}},
+		"lost debit":            {func(_, d *Tip) { d.Consumed[0] = newPrefix(10) }, Decision{CauseInconsistentStream, 0}},
+		"lost credit":           {func(_, d *Tip) { d.Consumed[0] = newPrefix(2) }, Decision{CauseInconsistentStream, 1}},
+		"lost header of an ack": {func(s, _ *Tip) { s.Outgoing[1].AckHeight = 41 }, Decision{CauseInconsistentStream, 1}},
+		"replaced messages":     {func(_, d *Tip) { d.Consumed[0].Accumulator[1] = 1 }, Decision{CauseInconsistentStream, 0}},
+		"unproven prefix":       {func(s, _ *Tip) { s.Outgoing[1].Proven = nil }, Decision{CauseMissingTip, 1}},
 		"gap in the source": {func(s, _ *Tip) {
 			s.Outgoing[1].Proven, s.Outgoing[1].HasGap = nil, true
 		}, Decision{Cause: CauseSettled}},
@@ -67,6 +68,16 @@ func TestOldTipOfARunningPartitionProvesNoLoss(t *testing.T) {
 	require.Equal(t, Decision{CauseMissingTip, 1}, Decide(evidence))
 
 	evidence.IsRunning = true
+	require.Equal(t, Continue, Decide(evidence).GetAction())
+}
+
+func TestTipOfAVotingPartitionCountsOnlyIfItConfirmsTheOwn(t *testing.T) {
+	evidence := newConsistentEvidence()
+	own, other := &evidence.Partitions[0], &evidence.Partitions[1]
+	own.Tip.HeaderHash, other.Tip.IsFinal = protocol.Hash{1}, false
+	require.Equal(t, Decision{CauseMissingTip, 1}, Decide(evidence))
+
+	other.ConfirmedHash = own.Tip.HeaderHash
 	require.Equal(t, Continue, Decide(evidence).GetAction())
 }
 

@@ -85,8 +85,11 @@ func (c Cause) IsOwnRefusal() bool {
 }
 
 // IsSuspension reports that the partition needs governance because of another one.
-func (c Cause) IsSuspension() bool {
-	return c == CausePartitionRefused || c == CauseInconsistentStream || c == CauseInconsistentCommittee
+func (c Cause) IsSuspension() bool { return c == CausePartitionRefused || c.IsInconsistency() }
+
+// IsInconsistency reports that the partitions contradict each other.
+func (c Cause) IsInconsistency() bool {
+	return c == CauseInconsistentStream || c == CauseInconsistentCommittee
 }
 
 // Decision is the result of Decide.

@@ -55,6 +55,8 @@ type Partition struct {
 	Members Reports
 	// Tip, which may be nil, is the end from which the partition continues.
 	Tip *Tip
+	// ConfirmedHash is the Tip.HeaderHash of Evidence.Self after which the sender of Tip uses no lost batch of that partition.
+	ConfirmedHash protocol.Hash
 	// CheckedCount is the number of members of Evidence.Self that know the two tips to agree. It replaces a missing Tip.
 	CheckedCount int
 	// HasMismatch reports a certified header of the partition that contradicts Evidence.Self about a stream.

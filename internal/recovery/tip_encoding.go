@@ -20,13 +20,15 @@ func (p *Prefix) Decode(reader *codec.Reader) {
 
 // AppendTo implements codec.Encoder.
 func (o *Outgoing) AppendTo(buffer []byte) []byte {
-	return codec.AppendBool(codec.AppendList(o.Sent.AppendTo(o.Acknowledged.AppendTo(buffer)), o.Proven), o.HasGap)
+	buffer = codec.AppendUvarint(o.Sent.AppendTo(o.Acknowledged.AppendTo(buffer)), o.AckHeight)
+	return codec.AppendBool(codec.AppendList(buffer, o.Proven), o.HasGap)
 }
 
 // Decode reads a value written by AppendTo, with at most one element of Proven.
 func (o *Outgoing) Decode(reader *codec.Reader) {
 	o.Acknowledged.Decode(reader)
 	o.Sent.Decode(reader)
+	o.AckHeight = codec.ReadUnsigned[protocol.BatchHeight](reader)
 	o.Proven = codec.ReadList[Prefix](reader, 1)
 	o.HasGap = reader.ReadBool()
 }

@@ -90,7 +90,7 @@ func (m *recoveryMonitor) collectEvidence() *recovery.Evidence {
 		if tip != nil && !tip.IsFinal && !m.isCurrent(report.receiveTime) {
 			tip = nil
 		}
-		evidence.Partitions = append(evidence.Partitions, recovery.Partition{Own: report.state, Tip: tip})
+		evidence.Partitions = append(evidence.Partitions, recovery.Partition{Own: report.state, Tip: tip, ConfirmedHash: report.confirmedHash})
 	}
 	evidence.Partitions[self].Tip = m.tips.buildOwnTip()
 	// The signing fence enforces the judgement of the replica's own partition. Of that one, only passed fences count here.
@@ -136,7 +136,6 @@ func (m *recoveryMonitor) updateDecision() {
 		}
 	}
 	m.decision = recovery.Decide(evidence)
-	m.tips.isSuspended = m.decision.GetAction() == recovery.NeedsGovernance
 	// Neither a first launch nor a fence without a result has a tip to check.
 	if m.machine.Fence() == consensus.FenceQuerying || m.machine.HighestCertificate().Header.Height == 0 {
 		m.tips.hasCheckedCut = false
@@ -156,7 +155,7 @@ func (m *recoveryMonitor) followMachine() {
 }
 
 func (m *recoveryMonitor) summarizeReport() reportSummary {
-	summary := reportSummary{state: m.machine.GetRecoveryState()}
+	summary := reportSummary{state: m.siblings.getOwnState()}
 	summary.finalHeight, summary.hasFinalTip = m.tips.findFinalHeight()
 	return summary
 }
@@ -166,7 +165,7 @@ func (m *recoveryMonitor) setMismatch(mismatch *engine.StreamMismatch) {
 	if mismatch != nil && m.mismatch == nil {
 		m.config.Logger.Error("certified headers contradict each other; suspending votes", "error", mismatch.Err)
 	}
-	m.mismatch = mismatch
+	m.mismatch, m.siblings.hasMismatch = mismatch, mismatch != nil
 }
 
 // pollPartitions runs once per maintenance interval.

@@ -119,6 +119,7 @@ func TestCertifiedMismatchSuspendsARunningPartition(t *testing.T) {
 	require.ErrorIs(t, n.Status().Err, ErrPartitionSuspended)
 	require.ErrorIs(t, n.Status().Err, errMismatch)
 	require.Equal(t, recovery.CauseInconsistentStream, n.Status().RecoveryCause)
+	require.Equal(t, recovery.StateRefused, n.recovery.sent.state, "the other partitions must suspend too")
 	require.True(t, isAdvancingAfter(nil))
 }
 

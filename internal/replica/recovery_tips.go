@@ -18,8 +18,8 @@ type tipExchange struct {
 	provider engine.TipProvider
 	// siblings is indexed by partition.
 	siblings []siblingTip
-	// hasCheckedCut is that of recovery.Evidence. isSuspended reports that the latest decision needs governance.
-	hasCheckedCut, isSuspended bool
+	// hasCheckedCut is that of recovery.Evidence.
+	hasCheckedCut bool
 }
 
 type siblingTip struct {
@@ -54,7 +54,7 @@ func (e *tipExchange) rejectOldHeaders() {
 	}
 }
 
-// storeTip must precede the reply to report. So a cold partition sees every use that this member makes of its lost batches.
+// storeTip must precede the reply to report, which can confirm its tip.
 func (e *tipExchange) storeTip(report *siblingReport) {
 	sibling, tip := &e.siblings[report.partition], report.tip
 	previous := sibling.tip
@@ -102,13 +102,13 @@ func (e *tipExchange) buildOwnTip() *recovery.Tip {
 	return tip
 }
 
-// buildTipFor returns the tip for the sibling of partition, or nil while a lock that may use its lost batches can still be certified.
-func (e *tipExchange) buildTipFor(partition protocol.PartitionID) *recovery.Tip {
-	tip := e.buildOwnTip()
-	if tip != nil && tip.Height < e.siblings[partition].lockedHeight && !e.isSuspended {
-		return nil
+// findConfirmedHash returns siblingReport.confirmedHash for the sibling of partition. own is the tip of that report.
+func (e *tipExchange) findConfirmedHash(partition protocol.PartitionID, own *recovery.Tip) protocol.Hash {
+	sibling := &e.siblings[partition]
+	if own == nil || sibling.tip == nil || !sibling.tip.IsFinal || own.Height < sibling.lockedHeight {
+		return protocol.Hash{}
 	}
-	return tip
+	return sibling.headerHash
 }
 
 // findFinalHeight returns the height of the replica's tip if that is final.

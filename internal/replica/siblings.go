@@ -25,6 +25,9 @@ type siblingReport struct {
 	unhostedRecord *consensus.ProgressRecord
 	// tip is nil before protocol version 4, so nodes of peer.WireVersion3 never receive one.
 	tip *recovery.Tip
+	// confirmedHash is zero, or that of the recipient's final tip. The sender has then rejected
+	// the other headers of that partition, and tip shows every use that it has made of them.
+	confirmedHash protocol.Hash
 }
 
 // AppendTo encodes recovery.StatePassed as recovery.StateSettled and a final flag.
@@ -33,7 +36,7 @@ func (m *siblingReport) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendBool(codec.AppendBool(codec.AppendList(buffer, m.statements), m.areStatementsApplied), m.expectsReply)
 	buffer = codec.AppendBool(codec.AppendOptional(buffer, m.unhostedRecord), m.state == recovery.StatePassed)
 	if m.tip != nil {
-		buffer = m.tip.AppendTo(buffer)
+		buffer = append(m.tip.AppendTo(buffer), m.confirmedHash[:]...)
 	}
 	return buffer
 }
@@ -50,6 +53,7 @@ func (m *siblingReport) Decode(reader *codec.Reader) {
 	if reader.Remaining() > 0 {
 		m.tip = &recovery.Tip{}
 		m.tip.Decode(reader)
+		reader.ReadFixed(m.confirmedHash[:])
 	}
 }
 
@@ -73,16 +77,26 @@ type siblingSet struct {
 	// reports holds the latest report of each partition, or the zero value.
 	reports   []receivedSiblingReport
 	startTime time.Time
+	// hasMismatch reports an engine.StreamMismatch, which must suspend every partition.
+	hasMismatch bool
+}
+
+func (s *siblingSet) getOwnState() recovery.State {
+	if s.hasMismatch {
+		return recovery.StateRefused
+	}
+	return s.machine.GetRecoveryState()
 }
 
 func (s *siblingSet) sendReport(partition protocol.PartitionID, expectsReply bool) {
 	config := s.config
-	report := &siblingReport{partition: config.Partition, state: s.machine.GetRecoveryState(), expectsReply: expectsReply}
+	report := &siblingReport{partition: config.Partition, state: s.getOwnState(), expectsReply: expectsReply}
 	for _, statement := range config.Verifier.ListResumeStatements() {
 		report.statements = append(report.statements, *statement)
 	}
 	report.areStatementsApplied = s.statements.savedCount == len(report.statements) && !s.statements.hasDiscardedState()
-	report.tip = s.tips.buildTipFor(partition)
+	report.tip = s.tips.buildOwnTip()
+	report.confirmedHash = s.tips.findConfirmedHash(partition, report.tip)
 	if record, isKept := config.UnhostedRecords[partition]; isKept {
 		report.unhostedRecord = &record
 	}

@@ -275,10 +275,7 @@ func TestPartitionOnItsImagesWaitsForAnotherThatStartsLate(t *testing.T) {
 
 	require.NoError(t, n.Start(n.NewContext(), slices.Concat(payerNodes, n.ListArchiveNodes())))
 	for _, node := range payerNodes { // This cause follows the end of every grace period.
-		n.waitUntil(func() bool {
-			status, err := n.client.GetNodeStatus(n.NewContext(), netclient.ConvertNode(node.BuildEntry()))
-			return err == nil && len(status.Partitions) > 0 && status.Partitions[0].RecoveryCause == string(recovery.CausePartitionUnknown)
-		})
+		n.waitUntil(func() bool { return n.hasRecoveryCause(node, recovery.CausePartitionUnknown) })
 	}
 	require.NoError(t, n.Start(n.NewContext(), recipientNodes))
 	n.resumeFromStore()

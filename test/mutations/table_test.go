@@ -85,6 +85,16 @@ var mutations = []mutation{
 		replicaDirectory, "TestSiblingsDelayOnlyARestartOfEveryMember", `no timeout replaces`,
 	},
 	{
+		"nodes skip the cut check",
+		Substitution{"internal/replica", `\) isRequired\(\) bool \{`, `${0} return false`},
+		"internal/lab/sim", "TestSilentUnevenRollbacksCannotChangeTheSupplyOfVersion4", `fork: batch`,
+	},
+	{
+		"voters accept the lost headers of a cold partition",
+		Substitution{"internal/ledger/v4/stream", `return header\.Timestamp < p\.notBefore`, `${0} && false`},
+		"internal/lab/sim", "TestProofOfALostBatchIsNotUsedAfterTheCutCheck", `certified prefixes of the stream`,
+	},
+	{
 		"the cut check ignores accumulators",
 		Substitution{"internal/recovery", `isKnown && expected != consumed:`, `isKnown && expected.Length != consumed.Length:`},
 		"internal/recovery", "TestNoMixOfRollbacksAndLateStartsChangesTheSupply", `changes the supply|cold partition \d votes`,

@@ -54,6 +54,14 @@ var disasters = map[string]disaster{
 	"images beside a rollback":             {[2]damage{rollBackMachines, rollBackData}, [2]bool{true, true}, true},
 }
 
+// silentDisasters leave no trace of the lost batches in their own partition. Only the streams of protocol version 4 show them.
+var silentDisasters = map[string]disaster{
+	"images beside a running partition": {[2]damage{rollBackMachines, stayUp}, [2]bool{true, false}, true},
+	"images beside a power loss":        {[2]damage{losePower, rollBackMachines}, [2]bool{false, true}, true},
+	"images beside a dead machine":      {[2]damage{rollBackMachines, loseOneMachine}, [2]bool{true, false}, true},
+	"images beside a mass wipe":         {[2]damage{wipeMostMembers, rollBackMachines}, [2]bool{false, true}, true},
+}
+
 type machineImage struct {
 	disk     *disk
 	progress map[protocol.PartitionID]consensus.ProgressRecord
@@ -111,8 +119,8 @@ func (s *simulation) damageNodes(chosen disaster, images map[*node]machineImage)
 	}
 }
 
-func runDisaster(seed uint64, chosen disaster, splitsValidators bool, trace io.Writer) (*simulation, error) {
-	drawn := drawScenario(seed, getVersion())
+func runDisaster(seed uint64, protocolVersion uint32, chosen disaster, splitsValidators bool, trace io.Writer) (*simulation, error) {
+	drawn := drawScenario(seed, protocolVersion)
 	drawn.partitionCount, drawn.hasArchive, drawn.splitsValidators = len(chosen.damages), true, splitsValidators
 	s := newSimulation(seed, drawn, trace)
 	if err := s.createNetwork(); err != nil {
@@ -148,6 +156,11 @@ func runDisaster(seed uint64, chosen disaster, splitsValidators bool, trace io.W
 
 	if chosen.needsGovernance {
 		s.waitUntil("demand for a resume statement", s.needsGovernance)
+		// A cut leaves no log intact, so a dead member would need a lost-disk statement, which is not simulated.
+		for _, n := range s.nodes {
+			n.isRetired = false
+			s.startNode(n)
+		}
 		s.runFor(2 * time.Second)
 		statement, err := s.proposeResume()
 		if err != nil {
@@ -161,6 +174,18 @@ func runDisaster(seed uint64, chosen disaster, splitsValidators bool, trace io.W
 }
 
 func TestDisastersConserveTheSupplyAndNeedGovernanceOnlyAfterALoss(t *testing.T) {
+	runDisasters(t, disasters, getVersion())
+}
+
+func TestDisastersConserveTheSupplyOfVersion4(t *testing.T) {
+	runDisasters(t, disasters, protocol.Version4)
+}
+
+func TestSilentUnevenRollbacksCannotChangeTheSupplyOfVersion4(t *testing.T) {
+	runDisasters(t, silentDisasters, protocol.Version4)
+}
+
+func runDisasters(t *testing.T, disasters map[string]disaster, protocolVersion uint32) {
 	t.Parallel()
 	var trace io.Writer
 	if *shouldTrace {
@@ -174,7 +199,7 @@ func TestDisastersConserveTheSupplyAndNeedGovernanceOnlyAfterALoss(t *testing.T)
 			t.Run(fmt.Sprintf("%s/%d nodes per validator", name, nodeCount), func(t *testing.T) {
 				t.Parallel()
 				for seed := *firstSeed; seed < *firstSeed+max(*seedCount/12, 1); seed++ {
-					if _, err := runDisaster(seed, chosen, nodeCount > 1, trace); err != nil {
+					if _, err := runDisaster(seed, protocolVersion, chosen, nodeCount > 1, trace); err != nil {
 						t.Errorf("seed %d: %v", seed, err)
 					}
 				}

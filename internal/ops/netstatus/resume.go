@@ -19,7 +19,7 @@ const (
 var ErrUnappliedBatch = errors.New("no node has applied it yet")
 
 // ListResumeBatches returns the last batch that a node holds of each partition that waits for a resume
-// statement. It fails if there is no such partition, or if one of those batches is in doubt.
+// statement. It fails if there is no such partition and no inconsistent cut, or if one of those batches is in doubt.
 // With ErrUnappliedBatch it still returns every height.
 func (s *Survey) ListResumeBatches() ([]protocol.KnownBatch, error) {
 	if err := s.checkCausesReported(); err != nil {
@@ -41,7 +41,7 @@ func (s *Survey) ListResumeBatches() ([]protocol.KnownBatch, error) {
 		}
 		batches = append(batches, batch)
 	}
-	if len(batches) == 0 {
+	if len(batches) == 0 && !s.hasInconsistentCut() {
 		return nil, errors.New("a quorum of every partition has established its signing fence, so no node waits for a resume statement")
 	}
 	return batches, unappliedErr
@@ -70,6 +70,23 @@ func (s *Survey) isCold(partition int) bool {
 		}
 	}
 	return !answers.IsRunning()
+}
+
+// hasInconsistentCut reports whether more than f members of a partition have found that the partitions contradict each other.
+// None of those need have noticed a loss of its own.
+func (s *Survey) hasInconsistentCut() bool {
+	for partition := range s.PartitionCount {
+		count := 0
+		for report, status := range s.iterateReplicas(partition) {
+			if _, isMember := s.Committee.FindMember(report.Node.Key); isMember && recovery.Cause(status.RecoveryCause).IsInconsistency() {
+				count++
+			}
+		}
+		if count > s.Committee.FaultLimit() {
+			return true
+		}
+	}
+	return false
 }
 
 // checkCausesReported returns an error if a member has a failure whose type is unknown.

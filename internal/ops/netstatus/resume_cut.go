@@ -180,10 +180,11 @@ func (s *ResumeSurvey) listCutSources(ctx context.Context, lastBatches []protoco
 	for partition := range sources {
 		source := &sources[partition]
 		source.ReadBatch = s.newBatchReader(ctx, protocol.PartitionID(partition))
+		source.MayHaveContinued = s.hasInconsistentCut()
 		if last, isSuspended := s.findSuspendedBatch(protocol.PartitionID(partition)); isSuspended && source.IsRunning {
 			appendLockedBatch(source, s.findLockedBatch(last))
 			// Machine images look intact, so any partition that has not stayed up may run on them.
-			source.MayBeRolledBack = s.isCold(partition) || slices.ContainsFunc(lastBatches, s.IsFromHistoryStore)
+			source.MayBeRolledBack = s.isCold(partition) || source.MayHaveContinued || slices.ContainsFunc(lastBatches, s.IsFromHistoryStore)
 		}
 	}
 	// A waiting partition may have certified another batch than its locked one, unless a statement has chosen that.

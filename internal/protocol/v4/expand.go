@@ -85,3 +85,25 @@ func FindOriginal(body *protocol.Body) *Batch {
 	original, _ := body.Original.(*Batch)
 	return original
 }
+
+// ListSources implements protocol.OriginalBody.
+func (b *Batch) ListSources(parameters *protocol.Parameters) (arrivals []protocol.Message, ackBatches []protocol.KnownBatch) {
+	starts := map[protocol.PartitionID]uint64{}
+	for _, incoming := range b.Incoming {
+		starts[incoming.Partition] = incoming.Start
+	}
+	for index := range b.Blocks {
+		for _, consumed := range b.Blocks[index].Consumed {
+			if start, hasRange := starts[parameters.PartitionOf(consumed.Sender)]; hasRange && uint64(consumed.Sequence) > start {
+				arrivals = append(arrivals, consumed.Message.Message)
+			}
+		}
+	}
+	for index := range b.Parked {
+		arrivals = append(arrivals, b.Parked[index].Message)
+	}
+	for index := range b.Acks {
+		ackBatches = append(ackBatches, protocol.KnownBatch{Partition: b.Acks[index].Partition, Height: b.Acks[index].Height})
+	}
+	return arrivals, ackBatches
+}

@@ -22,6 +22,7 @@ func (s *Service) DescribeTip(consumedLengths []uint64) *recovery.Tip {
 	for index, state := range streams.States() {
 		destination, length := protocol.PartitionID(index), consumedLengths[index]
 		outgoing := recovery.Outgoing{Acknowledged: convertPrefix(state.Acked), Sent: convertPrefix(state.Sent)}
+		outgoing.AckHeight = s.node.GetPeers()[index].Height
 		if root, found := streams.FindSentRoot(destination, length); found {
 			outgoing.Proven = []recovery.Prefix{{Length: length, Accumulator: root}}
 		} else {

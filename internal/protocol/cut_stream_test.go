@@ -1,0 +1,65 @@
+package protocol_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
+)
+
+// streamBatch is a batch of protocol version 4, as far as FindCut reads it.
+type streamBatch struct {
+	protocol.OriginalBody
+	timestamp      protocol.Timestamp
+	sent, arrivals []protocol.Message
+	acks           []protocol.KnownBatch
+}
+
+func (b *streamBatch) ListSources(*protocol.Parameters) ([]protocol.Message, []protocol.KnownBatch) {
+	return b.arrivals, b.acks
+}
+
+func newStreamSource(partition protocol.PartitionID, batches []streamBatch) protocol.CutSource {
+	return protocol.CutSource{
+		LastHeight: protocol.BatchHeight(len(batches)), MayHaveContinued: true,
+		ReadBatch: func(height protocol.BatchHeight) (*protocol.CertifiedBatch, error) {
+			batch := &batches[height-1]
+			header := protocol.Header{Partition: partition, Height: height, Timestamp: batch.timestamp}
+			body := &protocol.Body{Blocks: []protocol.Block{{Chain: 1, Outgoing: batch.sent}}, Original: batch}
+			return &protocol.CertifiedBatch{Certificate: &protocol.Certificate{Header: header}, Body: body}, nil
+		},
+	}
+}
+
+func TestFindCutFollowsStreams(t *testing.T) {
+	network := protocoltest.NewCommittee(4, 2).Network
+	var chains [2]protocol.ChainID
+	for id := protocol.ChainID(1); id < 20; id++ {
+		chains[network.PartitionOf(id)] = id
+	}
+	pay := func(amount protocol.Amount) []protocol.Message {
+		return []protocol.Message{{Sender: chains[0], Recipient: chains[1], Sequence: 1, Amount: amount}}
+	}
+	destination := []streamBatch{{timestamp: 1}, {timestamp: 20, arrivals: pay(5)}, {timestamp: 40}}
+	for name, test := range map[string]struct {
+		source   []streamBatch
+		expected [2]protocol.BatchHeight
+	}{
+		"nothing is lost": {[]streamBatch{{timestamp: 1}, {timestamp: 10, sent: pay(5)}}, [2]protocol.BatchHeight{2, 3}},
+		"lost message":    {[]streamBatch{{timestamp: 1}}, [2]protocol.BatchHeight{1, 1}},
+		"replaced message": {
+			[]streamBatch{{timestamp: 1}, {timestamp: 15, sent: pay(6)}, {timestamp: 30}}, [2]protocol.BatchHeight{3, 1},
+		},
+		"lost ack": {
+			[]streamBatch{{timestamp: 1}, {timestamp: 10, sent: pay(5)}, {timestamp: 50, acks: []protocol.KnownBatch{{Partition: 1, Height: 4}}}},
+			[2]protocol.BatchHeight{2, 3},
+		},
+	} {
+		cut, err := protocol.FindCut(network, []protocol.CutSource{newStreamSource(0, test.source), newStreamSource(1, destination)})
+
+		require.NoError(t, err, name)
+		require.Equal(t, test.expected, [2]protocol.BatchHeight{cut.Headers[0].Height, cut.Headers[1].Height}, name)
+	}
+}
