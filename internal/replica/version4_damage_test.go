@@ -128,7 +128,9 @@ func TestVersion4ExecutesAChainThatIsRepairedBeforeTheVote(t *testing.T) {
 			// A sibling's report suspends the votes, but not the validation.
 			siblings := &voter.recovery.siblings
 			siblings.reports = append(siblings.reports, receivedSiblingReport{siblingReport{state: recovery.StateRefused}, c.Now()})
-			voter.recovery.tips.siblings = append(voter.recovery.tips.siblings, siblingTip{})
+			tips := &voter.recovery.tips
+			tips.siblings = append(tips.siblings, siblingTip{})
+			tips.provider = nil // The streams do not have that partition.
 			voter.recovery.updateDecision()
 			transfer := c.newTransfer(payer, 2, 0)
 			if isForged {
@@ -149,7 +151,7 @@ func TestVersion4ExecutesAChainThatIsRepairedBeforeTheVote(t *testing.T) {
 			filter.isDropping = false
 			c.waitUntil("repaired chain", func() bool { return voter.ledger.IsRunning(payer) })
 			require.Zero(t, voter.machine.Status().Position.Round)
-			siblings.reports = siblings.reports[:1]
+			siblings.reports, tips.siblings = siblings.reports[:1], tips.siblings[:1]
 			voter.recovery.updateDecision()
 
 			c.RunFor(time.Second)
