@@ -34,7 +34,7 @@ The model is two exhaustive explorations in Go, not Spin, so that it runs the sh
   The last needs two rollbacks: a source sends one message, returns to an image, sends another, and then gets its first disk back.
 - **The rule has an assumption that the design did not state.** If a running partition may consume a proof of a lost batch after the source has passed its cut check,
   the supply changes (7,514 states). A mismatch shows only once the source has sent as many messages again. No check at a start can see a later delivery, and a silent rollback raises no generation.
-  Version 4's delivery must close this, for example by dropping its buffered ranges of a cold source and fetching them from that source again. `TestRuleAssumesThatLostBatchesAreNotDelivered` keeps the counterexample.
+  [Voters now reject such proofs](cut-check.md), and the model keeps the counterexample as a weaker rule.
 
 The model does not cover committee changes, locks or the exchange of reports. Table tests cover the first, and the simulator the others:
 20 combinations of a disaster and a node count with 75 seeds each, and 300 seeds of ordinary faults with several nodes per validator. Two runs failed, because the test took an archive for current
@@ -64,6 +64,6 @@ All by reasoning; none was built.
 
 ## Open
 
-- Nodes give `Decide` no tips until they run version 4. Until then, a silent rollback of partitions to different instants, or a faulty witness, can change the supply.
+- Before version 4 nodes have no tips, so a silent rollback of partitions to different instants, or a faulty witness, can change the supply.
 - Wiped members can forget an expired statement. Only a generation that votes sign ends that.
 - [Some losses cannot be prevented](recovery-limits.md).
