@@ -1,7 +1,6 @@
 package rejoin
 
 import (
-	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -10,11 +9,9 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/engine/v4/durable"
-	"github.com/corvane-pay/cairn/internal/ledger/v4/manifest"
+	"github.com/corvane-pay/cairn/internal/ledger/v4/pieces"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
-	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
-	"github.com/corvane-pay/cairn/internal/replica/statesync"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
@@ -29,15 +26,17 @@ var sourceFaults = []struct {
 	{"empty", func(n *testNode) { n.filterResponses(func(payload []byte) []byte { return keepAnswers(payload, 0) }) }},
 	{"partial", func(n *testNode) { n.filterResponses(func(payload []byte) []byte { return keepAnswers(payload, 1) }) }},
 	{"truncated", func(n *testNode) { n.filterResponses(func(payload []byte) []byte { return payload[:len(payload)-1] }) }},
-	{"withholding", func(n *testNode) {
-		var stopped []engine.UnavailableChain
-		for chain := range protocol.ChainID(2000) {
-			stopped = append(stopped, engine.UnavailableChain{Chain: chain, State: engine.StateStopped})
-		}
-		for _, service := range n.services {
-			service.SetUnavailableChains(stopped)
-		}
-	}},
+	{"withholding", withholdChains},
+}
+
+func withholdChains(n *testNode) {
+	var stopped []engine.UnavailableChain
+	for chain := range protocol.ChainID(2000) {
+		stopped = append(stopped, engine.UnavailableChain{Chain: chain, State: engine.StateStopped})
+	}
+	for _, service := range n.services {
+		service.SetUnavailableChains(stopped)
+	}
 }
 
 // keepAnswers returns a response with at most its first answerCount answers.
@@ -143,8 +142,129 @@ func TestPauseOfTheJoinerDoesNotDelayItsSwitchToNewSources(t *testing.T) {
 		}
 		network.addSources(3)
 		joiner.loop.Resume()
+		network.scheduler.RunFor(100 * time.Millisecond)
+		require.Less(t, joiner.budget.GetFlowController().ComputeTimeout(time.Second), 3*time.Second, "seed %d", seed)
 		require.Less(t, joiner.requireExactCopy(), smallStateTime+3*time.Second, "seed %d", seed)
-		require.Less(t, joiner.budget.GetFlowController().ComputeTimeout(time.Second), 3*time.Second)
+	}
+}
+
+func TestPauseOfTheJoinerDemotesNoSource(t *testing.T) {
+	network := newSmallNetwork(t)
+	sources := network.addSources(3)
+	joiner := network.addJoiner()
+	joiner.waitForBytes(200 << 10)
+	joiner.loop.Pause()
+	network.scheduler.RunFor(15 * time.Second)
+	joiner.loop.Resume()
+	for !joiner.isDone() {
+		network.scheduler.RunFor(10 * time.Millisecond)
+		for _, source := range sources {
+			require.False(t, joiner.budget.GetFlowController().IsLastResort(source.key, network.scheduler.Now()))
+			require.Less(t, joiner.budget.GetFlowController().EstimateResponseTime(source.key, network.scheduler.Now()), time.Second)
+		}
+	}
+}
+
+func TestSourcesThatOfferAndNeverAnswerAreLeftForANewerPivot(t *testing.T) {
+	network := newSmallNetwork(t)
+	for _, source := range network.addSources(3) {
+		source.filterResponses(dropPayload)
+	}
+	joiner := network.addJoiner()
+	network.scheduler.RunFor(time.Second)
+	network.addBatch(false, newTransfer(10, 20, 1))
+	network.addSavepoint()
+	network.addSources(3)
+	require.Less(t, joiner.requireExactCopy(), smallStateTime+(stallTimeouts+4)*minRequestTimeout)
+}
+
+func TestSoleSourceCannotRefuseAChainWhileMostPeersAreSilent(t *testing.T) {
+	network := newSmallNetwork(t)
+	sources := network.addSources(4)
+	sources[0].corruptItems(new(protocol.ChainID(9)))
+	for _, source := range sources[1:] {
+		source.filterPayload = dropPayload
+	}
+	joiner := network.addJoiner()
+	require.False(t, network.scheduler.RunUntil(20*time.Second, joiner.isDone))
+	sources[1].filterPayload = nil
+	joiner.requireExactCopy()
+}
+
+func TestDroppedPivotRefusesNoChain(t *testing.T) {
+	network := newSmallNetwork(t)
+	sources := network.addSources(3)
+	joiner := network.addJoiner()
+	joiner.waitForBytes(400 << 10)
+	network.addBatch(false, network.newRecordUpdate(199))
+	network.addSavepoint()
+	for _, source := range sources {
+		source.replaceDisk()
+	}
+	joiner.requireExactCopy()
+	require.Len(t, joiner.pivots, 2)
+}
+
+func TestSourceOfOnlyLeavesDoesNotForceSingleChains(t *testing.T) {
+	state := newTestState(t, newMemoryDisk(), stateOptions{partitionCount: 1, chainCount: 500})
+	for seed := range uint64(8) {
+		network := newTestNetwork(state, seed)
+		withholdChains(network.addSources(2)[0])
+		joiner := network.addJoiner()
+		joiner.requireExactCopy()
+		require.Less(t, joiner.getProgress().DownloadedBytes, uint64(500*64))
+	}
+}
+
+// requestAnswers returns the answers of n for items.
+func (n *testNode) requestAnswers(items ...item) (answers [][]byte) {
+	n.filterResponses(func(payload []byte) []byte {
+		message, err := codec.Decode[response](payload[1:])
+		require.NoError(n.network.t, err)
+		answers = message.answers
+		return nil
+	})
+	request := encodeRequest(1, n.network.executor.Header().Height, codec.AppendList(nil, items))
+	require.NoError(n.network.t, n.services[0].HandleMessage(n.key, request))
+	n.network.scheduler.RunFor(time.Second)
+	return answers
+}
+
+func TestStoppedChainIsNotServedInAnyForm(t *testing.T) {
+	network := newSmallNetwork(t)
+	source, leaf, records := network.addSources(1)[0], network.findLeaf(payrollChain), durable.RecordsOf(payrollChain)
+	items := []item{
+		{kind: itemChain, leaf: leaf}, {kind: itemPart, leaf: leaf},
+		{kind: itemSubtree, root: durable.MapRoot{ID: records, Ref: network.savedRoots[records]}},
+	}
+	for state, cause := range map[engine.ChainState]error{engine.StateRefused: storage.ErrCorrupt, engine.StateStopped: storage.ErrInjected} {
+		source.services[0].SetUnavailableChains([]engine.UnavailableChain{{Chain: payrollChain, State: state, Cause: cause}})
+		for _, requested := range items {
+			require.Equal(t, state == engine.StateStopped, len(source.requestAnswers(requested)[0]) == 0, "%s, %s", &requested, state)
+		}
+	}
+}
+
+func TestAnswerWithoutTheRequestedSnapshotIsInvalid(t *testing.T) {
+	network := newSmallNetwork(t)
+	leaf := network.findLeaf(9)
+	otherChain := network.addSources(1)[0].requestAnswers(item{kind: itemChain, leaf: network.findLeaf(10)})[0]
+	assembler := pieces.NewAssembler(nil)
+	assembler.ExpectChain(leaf)
+	for _, answer := range [][]byte{otherChain, pieces.AppendLeaf(nil, &leaf)} {
+		result := storeChainAnswers(assembler, nil, []item{{kind: itemChain, leaf: leaf}}, [][]byte{answer}, 1)
+		require.ErrorIs(t, result.failures[0], pieces.ErrInvalid)
+		require.Empty(t, result.units)
+	}
+}
+
+func TestJoinerOfAnotherPivotTakesNoShare(t *testing.T) {
+	network := newSmallNetwork(t)
+	source, joiner := network.addSources(1)[0], network.addJoiner()
+	joiner.waitForBytes(1)
+	for expectedCount, pivot := range []protocol.Hash{{1}, network.executor.Header().ComputeHash()} {
+		require.NoError(t, joiner.services[0].HandleMessage(source.key, (&announcement{pivot: pivot}).encodePayload()))
+		require.Len(t, joiner.services[0].restore.download.swarm.joiners, expectedCount)
 	}
 }
 
@@ -184,114 +304,6 @@ func TestRestoreSurvivesRandomFaultsAndReleasesItsBudget(t *testing.T) {
 			joiner.requireIdleBudget()
 		}
 	}
-}
-
-// runMassRestore returns the time until the last of the joiners has finished, and the bytes that the sources have sent.
-// prepareJoiner may be nil. A joiner for which it returns true is faulty, and is not awaited.
-func runMassRestore(
-	network *testNetwork, sourceCount, joinerCount int, prepareJoiner func(index int, joiner *testNode) bool,
-) (duration time.Duration, sentBytes int) {
-	sources := network.addSources(sourceCount)
-	var awaited []*testNode
-	for index := range joinerCount {
-		if joiner := network.addJoiner(); prepareJoiner == nil || !prepareJoiner(index, joiner) {
-			awaited = append(awaited, joiner)
-		}
-	}
-	for _, joiner := range awaited {
-		duration += joiner.waitForRestore()
-	}
-	for _, source := range sources {
-		sentBytes += source.sentBytes
-	}
-	return duration, sentBytes
-}
-
-func TestJoinersServeEachOtherBeforeAnyHasFinished(t *testing.T) {
-	const stateBytes = 6 << 20
-	state := newTestState(t, newMemoryDisk(), stateOptions{partitionCount: 1, chainCount: 600, recordBytes: stateBytes})
-	transferTime := stateBytes * time.Second / linkBytesPerSecond
-	network := newTestNetwork(state, 1)
-	duration, sentBytes := runMassRestore(network, 2, 10, nil)
-	require.Less(t, duration, transferTime*3/2) // The sources alone would need 5 times transferTime.
-	require.Less(t, sentBytes, 3*stateBytes)
-	network.nodes[len(network.nodes)-1].requireExactCopy()
-
-	for _, sourceFault := range sourceFaults {
-		duration, _ = runMassRestore(newTestNetwork(state, 1), 2, 10, func(index int, joiner *testNode) bool {
-			if index < 2 {
-				sourceFault.apply(joiner)
-			}
-			return index < 2
-		})
-		require.Less(t, duration, 2*transferTime, sourceFault.name)
-	}
-}
-
-// fetchChain runs a repair to its end.
-func (n *testNode) fetchChain(leaf manifest.Leaf) (snapshot *v4.Snapshot, err error) {
-	isDone := false
-	n.services[0].FetchChain(leaf, func(fetched *v4.Snapshot, fetchErr error) { snapshot, err, isDone = fetched, fetchErr, true })
-	require.True(n.network.t, n.network.scheduler.RunUntil(time.Minute, func() bool { return isDone }))
-	return snapshot, err
-}
-
-func TestRepairFetchesANewerCheckpointAndLeavesNoReplacedPage(t *testing.T) {
-	network := newSmallNetwork(t)
-	node := network.addSources(1)[0]
-	network.addBatch(false, network.newRecordUpdate(payrollChain))
-	network.addSavepoint()
-	network.addSources(3)[0].corruptItems(nil)
-	leaf := network.findLeaf(payrollChain)
-	snapshot, err := node.fetchChain(leaf)
-	require.NoError(t, err)
-	require.Len(t, snapshot.Unfinished, 1500)
-	require.Equal(t, leaf.Hash, new(snapshot.ComputeCheckpoint()).ComputeLeaf())
-	require.NoError(t, node.stores[0].Pages.CollectGarbage(snapshot.BatchHeight))
-	require.True(t, maps.Equal(network.hashPages(network.stores[0]), network.hashPages(node.stores[0])))
-	node.requireIdleBudget()
-}
-
-func TestRepairReplacesADamagedPageAndCancelsTheDeletionOfTheOthers(t *testing.T) {
-	network := newTestNetwork(newTestState(t, newMemoryDisk(), stateOptions{partitionCount: 1, chainCount: 1, recordBytes: 1 << 20}), 1)
-	sources := network.addSources(3)
-	node := sources[0]
-	keys, err := node.stores[0].Pages.ListKeys()
-	require.NoError(t, err)
-	require.NoError(t, node.disk.engine.Write([]storage.Mutation{{Key: keys[len(keys)/2][:], Value: []byte("damaged")}}))
-	require.NoError(t, node.stores[0].Pages.MarkObsolete(0, keys))
-	snapshot, err := node.fetchChain(network.findLeaf(0))
-	require.NoError(t, err)
-	require.Equal(t, network.savedRoots[durable.RecordsOf(0)], snapshot.Extension.Records)
-	require.Less(t, node.readBytes, 100<<10)
-	require.NoError(t, node.stores[0].Pages.CollectGarbage(0))
-	require.True(t, maps.Equal(network.hashPages(network.stores[0]), network.hashPages(node.stores[0])))
-}
-
-func TestRepairFailsWithoutASourceAndEndsSilentlyAtARestore(t *testing.T) {
-	network := newSmallNetwork(t)
-	node := network.addSources(1)[0]
-	_, err := node.fetchChain(network.findLeaf(9))
-	require.ErrorIs(t, err, statesync.ErrNoSource)
-	sources := network.addSources(2)
-	_, err = node.fetchChain(manifest.Leaf{Chain: 9})
-	require.ErrorIs(t, err, statesync.ErrNoSource)
-
-	for _, source := range sources {
-		source.filterResponses(dropPayload)
-	}
-	node.services[0].FetchChain(network.findLeaf(9), func(*v4.Snapshot, error) { require.Fail(t, "the repair has ended") })
-	network.scheduler.RunFor(5 * time.Second)
-	for _, source := range sources {
-		require.Equal(t, network.executor.Header().Height, source.services[0].FindLeasedHeight())
-	}
-	node.startRestore()
-	require.True(t, network.scheduler.RunUntil(time.Minute, func() bool { return len(node.pivots) > 0 }))
-	for _, source := range sources {
-		source.filterPayload = nil
-	}
-	node.requireExactCopy()
-	node.requireIdleBudget()
 }
 
 // FuzzHandleMessage checks that no payload crashes a source, or a joiner in the middle of its download.

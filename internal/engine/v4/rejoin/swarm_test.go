@@ -1,0 +1,50 @@
+package rejoin
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// runMassRestore returns the time until the last of the joiners has finished, and the bytes that the sources have sent.
+// prepareJoiner may be nil. A joiner for which it returns true is faulty, and is not awaited.
+func runMassRestore(
+	network *testNetwork, sourceCount, joinerCount int, prepareJoiner func(index int, joiner *testNode) bool,
+) (duration time.Duration, sentBytes int) {
+	sources := network.addSources(sourceCount)
+	var awaited []*testNode
+	for index := range joinerCount {
+		if joiner := network.addJoiner(); prepareJoiner == nil || !prepareJoiner(index, joiner) {
+			awaited = append(awaited, joiner)
+		}
+	}
+	for _, joiner := range awaited {
+		duration += joiner.waitForRestore()
+	}
+	for _, source := range sources {
+		sentBytes += source.sentBytes
+	}
+	return duration, sentBytes
+}
+
+func TestJoinersServeEachOtherBeforeAnyHasFinished(t *testing.T) {
+	const stateBytes = 6 << 20
+	state := newTestState(t, newMemoryDisk(), stateOptions{partitionCount: 1, chainCount: 600, recordBytes: stateBytes})
+	transferTime := stateBytes * time.Second / linkBytesPerSecond
+	network := newTestNetwork(state, 1)
+	duration, sentBytes := runMassRestore(network, 2, 10, nil)
+	require.Less(t, duration, transferTime*3/2) // The sources alone would need 5 times transferTime.
+	require.Less(t, sentBytes, 3*stateBytes)
+	network.nodes[len(network.nodes)-1].requireExactCopy()
+
+	for _, sourceFault := range sourceFaults {
+		duration, _ = runMassRestore(newTestNetwork(state, 1), 2, 10, func(index int, joiner *testNode) bool {
+			if index < 2 {
+				sourceFault.apply(joiner)
+			}
+			return index < 2
+		})
+		require.Less(t, duration, 2*transferTime, sourceFault.name)
+	}
+}
