@@ -33,8 +33,8 @@ type Config struct {
 	// Addresses lists nodes or load balancers from which the other nodes are discovered.
 	Addresses []string
 	// DisableDiscovery limits the client to Nodes and Addresses. If those are fewer than f+1, a read needs all of them.
-	// A validator in Nodes that has left the committee attests nothing. The client then calls no node from
-	// Error.OtherNodes either, so list an archive for history that the validators have pruned.
+	// A validator in Nodes that has left the committee attests nothing. A call that fails on one listed node goes to
+	// the other listed ones, but to no further node of Error.OtherNodes. So list an archive for history that the validators have pruned.
 	DisableDiscovery bool
 	// Token is the secret from "cairn credential issue". Nodes beyond loopback require it.
 	Token string

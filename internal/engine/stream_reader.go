@@ -16,8 +16,12 @@ type StreamReader interface {
 	DescribeInbox() InboxStatus
 }
 
-// MaxOverdueChains bounds InboxStatus.Overdue, and MaxCountedParked bounds MessageState.ParkedFromSender.
-const MaxOverdueChains, MaxCountedParked = 100, 100_000
+const (
+	// MaxOverdueChains bounds InboxStatus.Overdue.
+	MaxOverdueChains = 100
+	// MaxCountedParked bounds MessageState.ParkedFromSender.
+	MaxCountedParked = 100_000
+)
 
 // InboxStatus describes the messages that have arrived and that no block has consumed.
 type InboxStatus struct {

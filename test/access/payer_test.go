@@ -1,6 +1,7 @@
 package access
 
 import (
+	"cmp"
 	"os"
 	"path/filepath"
 	"strings"
@@ -29,7 +30,9 @@ func TestPayerCommandsWithATokenForOneChain(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte("to,amount,via\n2,5,50\n"), 0o600))
 	_, stderr, exitCode = harness.RunCommand(n.ctx, "payroll", path, "--from", "1", "--dry-run", "--network", n.Path)
 	assert.Zero(t, exitCode, stderr)
-	assert.Contains(t, stderr, "were not checked")
+	if cmp.Or(harness.GetProtocolVersion(), protocol.Version) < protocol.Version4 { // From then on, the payer's own partition knows the congested relays.
+		assert.Contains(t, stderr, "were not checked")
+	}
 	_, stderr, exitCode = harness.RunCommand(n.ctx, "delivery", "explain", "--chain", "1", "--network", n.Path)
 	assert.Equal(t, 1, exitCode)
 	assert.Contains(t, stderr, "lacks the permission read-all")

@@ -58,6 +58,16 @@ func TestPrunedHistoryComesFromTheArchive(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, initialBalance, period.OpeningBalance)
 	require.Len(t, rows, 1)
+	for name, configuration := range map[string]client.Config{
+		"nodes":     {Nodes: []client.Node{netclient.ConvertNode(validator.BuildEntry()), netclient.ConvertNode(archive.BuildEntry())}},
+		"addresses": {Addresses: []string{validator.Addresses.API, archive.Addresses.API}},
+	} {
+		configuration.Genesis, configuration.DisableDiscovery = n.client.Genesis(), true
+		rows = nil
+		_, err := n.connect(configuration).StreamStatement(n.ctx, 1, time.Time{}, time.Time{}, collectRows)
+		require.NoError(t, err, "a client without discovery must call the named archive if it is among its %s", name)
+		require.Len(t, rows, 1, name)
+	}
 
 	n.stopNodes(archive)
 	err = n.client.StreamBatches(n.ctx, partition, client.StreamOptions{}, func(*client.CertifiedBatch) error { return errors.New("pruned range was skipped") })

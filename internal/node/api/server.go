@@ -71,6 +71,7 @@ type Server struct {
 	partitions    map[protocol.PartitionID]*partition
 	surveys       []partitionSurveys // by partition
 	hostProber    hostProber
+	otherNodes    otherNodeDraws
 	pool          *nodepool.Pool
 	limiter       *rateLimiter
 	budgets       *budgets

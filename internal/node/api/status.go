@@ -30,7 +30,8 @@ func (s *Server) GetNodeStatus() *cairnv1.NodeStatus {
 	now := time.Now()
 	status := &cairnv1.NodeStatus{
 		Node: apiconv.DescribeNode(s.config.Self), NetworkId: s.network.ID.String(), Version: s.config.Version,
-		TimeMs: now.UnixMilli(), StartTimeMs: s.startedAt.UnixMilli(), Ready: len(s.partitions) > 0, MaxProtocolVersion: protocol.Version,
+		TimeMs: now.UnixMilli(), StartTimeMs: s.startedAt.UnixMilli(), Ready: len(s.partitions) > 0,
+		MaxProtocolVersion: s.config.Verifier.GetTrustRoot().GetMaxVersion(),
 	}
 	for _, id := range slices.Sorted(maps.Keys(s.partitions)) {
 		described := describeReplica(s.partitions[id].replica.Status(), now)
