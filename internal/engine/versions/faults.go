@@ -5,12 +5,15 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/delivery"
 	"github.com/corvane-pay/cairn/internal/replica/statesync"
+	"github.com/corvane-pay/cairn/internal/replica/streaming"
 )
 
 // Injected faults depend on the wire format of each implementation.
 
 // IsStreamMessage reports whether a payload of the delivery lane carries, requests or reports messages between chains.
-func IsStreamMessage(payload []byte) bool { return delivery.IsStreamMessage(payload) }
+func IsStreamMessage(payload []byte) bool {
+	return delivery.IsStreamMessage(payload) && !streaming.IsRepairMessage(payload)
+}
 
 // SnapshotInterceptor alters the snapshot data that a node serves. It is safe for concurrent use.
 type SnapshotInterceptor interface {

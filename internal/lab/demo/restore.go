@@ -79,15 +79,16 @@ func (s *scenario) restoreValidator(ctx context.Context, node localnet.Node) (re
 	defer bar.Abort(true)
 	err = s.waitForStatus(ctx, node, "is ready", func(status *cairnv1.NodeStatus) bool {
 		restore = Restore{Validator: node.Name, Seconds: time.Since(start).Seconds()}
-		var totalBytes uint64
+		var totalBytes, gapMessageCount uint64
 		for _, partition := range status.Partitions {
 			totalBytes += partition.GetRestore().GetTotalBytes()
 			restore.DownloadedBytes += partition.GetRestore().GetDownloadedBytes()
 			restore.RebuiltOutboxMessages += partition.GetLedger().GetRebuiltOutboxMessages()
+			gapMessageCount += partition.GetLedger().GetStreamGapMessages()
 		}
 		bar.SetTotal(int64(totalBytes), false)
 		bar.SetCurrent(int64(restore.DownloadedBytes))
-		return status.Ready && s.hasPrunedSendingBatches(status)
+		return status.Ready && gapMessageCount == 0 && s.hasPrunedSendingBatches(status)
 	})
 	return restore, err
 }

@@ -24,6 +24,11 @@ const (
 	kindRepair
 )
 
+// IsRepairMessage reports whether payload belongs to the fetch of a gap, which delivers nothing.
+func IsRepairMessage(payload []byte) bool {
+	return len(payload) > 0 && (messageKind(payload[0]) == kindRepairRequest || messageKind(payload[0]) == kindRepair)
+}
+
 // request is a stream.Request with its route.
 type request struct {
 	stream.Request
