@@ -34,17 +34,19 @@ func newFullDiskSpec() testnet.Spec {
 
 // F2.
 func TestInjectedFullDiskStopsNodeUntilRestart(t *testing.T) {
-	s := startScenario(t, newFullDiskSpec())
-	nodes := s.ListValidatorNodes(3)
+	runOnEachVersion(t, newFullDiskSpec(), func(t *testing.T, spec testnet.Spec) {
+		s := startScenario(t, spec)
+		nodes := s.ListValidatorNodes(3)
 
-	s.setFaults(nodes, fault.Settings{DiskFull: true})
-	s.waitUntil("the node reports its full disk", func(c *assert.CollectT) { s.requireFullDiskReport(c, nodes[0]) })
-	s.requireStoppedNode(nodes[0])
+		s.setFaults(nodes, fault.Settings{DiskFull: true})
+		s.waitUntil("the node reports its full disk", func(c *assert.CollectT) { s.requireFullDiskReport(c, nodes[0]) })
+		s.requireStoppedNode(nodes[0])
 
-	s.setFaults(nodes, fault.Settings{})
-	s.requireStoppedNode(nodes[0])
-	s.requireRestartWithoutFullDownload(nodes)
-	s.finishWithAudit()
+		s.setFaults(nodes, fault.Settings{})
+		s.requireStoppedNode(nodes[0])
+		s.requireRestartWithoutFullDownload(nodes)
+		s.finishWithAudit()
+	})
 }
 
 func (s *scenario) requireFullDiskReport(t require.TestingT, node localnet.Node) {

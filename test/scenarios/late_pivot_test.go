@@ -11,12 +11,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/lab/localnet"
+	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
 // P2, for a download in two passes, of which the first attempt is killed.
 func TestValidatorWithLatePivotsEqualsArchiveAndVotes(t *testing.T) {
 	const preliminaryMessage, lateMessage = "downloading records and cold channels", "late=true"
 	spec := newSpec()
+	spec.ProtocolVersion = protocol.Version3 // Version 4 downloads in one pass.
 	spec.Config.Tuning.Set("replica.state_sync.serve_bytes_per_second", strconv.FormatUint(uint64(spec.StateBytes)/16, 10))
 	spec.Config.Testing.InternalOptions.Set("replica.state_sync.chunk_bytes", strconv.Itoa(32<<10))
 	spec.Config.Testing.InternalOptions.Set("replica.state_sync.min_late_pivot_bytes", "1")

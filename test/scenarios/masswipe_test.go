@@ -50,13 +50,15 @@ func startMassWipe(t *testing.T, spec testnet.Spec) (s *scenario, wiped, survivo
 
 // F3.
 func TestThirtyOfFortyWipedValidatorsReturn(t *testing.T) {
-	s, wiped, _ := startMassWipe(t, newMassWipeSpec())
+	runOnEachVersion(t, newMassWipeSpec(), func(t *testing.T, spec testnet.Spec) {
+		s, wiped, _ := startMassWipe(t, spec)
 
-	s.applyAction(s.Start, wiped)
+		s.applyAction(s.Start, wiped)
 
-	s.WaitUntilReady(s.ListNodes())
-	s.waitForSettlement()
-	s.finishWithAudit()
+		s.WaitUntilReady(s.ListNodes())
+		s.waitForSettlement()
+		s.finishWithAudit()
+	})
 }
 
 // F3.

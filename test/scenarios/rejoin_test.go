@@ -11,26 +11,29 @@ import (
 	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/lab/demo"
 	"github.com/corvane-pay/cairn/internal/lab/localnet"
+	"github.com/corvane-pay/cairn/internal/lab/testnet"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 	"github.com/corvane-pay/cairn/test/harness"
 )
 
 // F1. The demo also fails if a log keeps the sending batches, or a payment arrives twice or out of order.
 func TestUndeliveredPaymentsSurviveRestoreOfEveryValidator(t *testing.T) {
-	reserveCores(t, demo.ValidatorCount)
-	ctx, cancel := context.WithTimeout(t.Context(), 3*harness.Timeout)
-	defer cancel()
+	runOnEachVersion(t, testnet.Spec{}, func(t *testing.T, spec testnet.Spec) {
+		reserveCores(t, demo.ValidatorCount)
+		ctx, cancel := context.WithTimeout(t.Context(), 3*harness.Timeout)
+		defer cancel()
 
-	result, err := demo.Run(ctx, t.TempDir(), demo.Options{ProtocolVersion: harness.GetProtocolVersion()}, t.Output())
+		result, err := demo.Run(ctx, t.TempDir(), demo.Options{ProtocolVersion: spec.ProtocolVersion}, t.Output())
 
-	require.NoError(t, err)
-	require.EqualValues(t, demo.HeldPaymentCount, result.UnfinishedMessages)
-	require.Len(t, result.Restores, demo.ValidatorCount)
-	for _, restore := range result.Restores {
-		require.EqualValues(t, demo.HeldPaymentCount, restore.RebuiltOutboxMessages, restore.Validator)
-		require.Positive(t, restore.DownloadedBytes, restore.Validator)
-	}
-	require.Equal(t, demo.HeldPaymentCount, result.DeliveredPayments)
+		require.NoError(t, err)
+		require.EqualValues(t, demo.HeldPaymentCount, result.UnfinishedMessages)
+		require.Len(t, result.Restores, demo.ValidatorCount)
+		for _, restore := range result.Restores {
+			require.EqualValues(t, demo.HeldPaymentCount, restore.RebuiltOutboxMessages, restore.Validator)
+			require.Positive(t, restore.DownloadedBytes, restore.Validator)
+		}
+		require.Equal(t, demo.HeldPaymentCount, result.DeliveredPayments)
+	})
 }
 
 // P2.

@@ -7,51 +7,54 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/lab/testnet"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
 // P4 and P1.
 func TestRelayWithPendingEventsCheckpointsAndDeliversThemAcrossRestore(t *testing.T) {
-	const checkpointCount = 3
-	s := startIdleScenario(t, newSpec())
-	subscribers := []client.ChainID{s.listQuietChains(0)[0], s.listQuietChains(1)[0], s.listQuietChains(1)[1]}
-	for _, subscriber := range subscribers {
-		s.submitOperation(client.NewApproveSubscriber(relayChain, subscriber), client.WaitSent)
-		s.submitOperation(client.NewSubscribe(subscriber, relayChain), client.WaitSent)
-	}
-	s.WaitUntilDrained(s.ListNodes())
-
-	// One subscriber lacks a quorum, so the relay's outbox is never empty once it has an event.
-	s.stopChain(s.ListValidatorNodes(2, 3), subscribers[0])
-	s.submitOperation(client.NewTransfer(1, client.Leg{Recipient: 2, Amount: 1, HasVia: true, Via: relayChain}), client.WaitCredited)
-	s.startLoad()
-	s.waitForCheckpoints(relayChain, checkpointCount)
-	s.waitUntilPruned(s.ListValidatorNodes(0, 1))
-	s.restoreEveryValidator()
-	s.waitForSettlement()
-	s.finishWithAudit()
-
-	emitted, consumed := map[client.ChainID][]protocol.Message{}, map[client.ChainID][]protocol.Message{}
-	forwardedCount, pendingCheckpointCount := 0, 0
-	s.forEachBlock(relayChain, func(block *protocol.Block) {
-		if block.Checkpoint != nil && block.Checkpoint.Unfinished.Count > 0 {
-			pendingCheckpointCount++
+	runOnEachVersion(t, newSpec(), func(t *testing.T, spec testnet.Spec) {
+		const checkpointCount = 3
+		s := startIdleScenario(t, spec)
+		subscribers := []client.ChainID{s.listQuietChains(0)[0], s.listQuietChains(1)[0], s.listQuietChains(1)[1]}
+		for _, subscriber := range subscribers {
+			s.submitOperation(client.NewApproveSubscriber(relayChain, subscriber), client.WaitSent)
+			s.submitOperation(client.NewSubscribe(subscriber, relayChain), client.WaitSent)
 		}
-		for _, message := range block.Outgoing {
-			if message.Kind == protocol.MessageEvent {
-				emitted[message.Recipient] = append(emitted[message.Recipient], message)
-			} else {
-				forwardedCount++
+		s.WaitUntilDrained(s.ListNodes())
+
+		// One subscriber lacks a quorum, so the relay always has a pending event. In version 4 it is parked, and the load keeps the outbox busy.
+		s.stopChain(s.ListValidatorNodes(2, 3), subscribers[0])
+		s.submitOperation(client.NewTransfer(1, client.Leg{Recipient: 2, Amount: 1, HasVia: true, Via: relayChain}), client.WaitCredited)
+		s.startLoad()
+		s.waitForCheckpoints(relayChain, checkpointCount)
+		s.waitUntilPruned(s.ListValidatorNodes(0, 1))
+		s.restoreEveryValidator()
+		s.waitForSettlement()
+		s.finishWithAudit()
+
+		emitted, consumed := map[client.ChainID][]protocol.Message{}, map[client.ChainID][]protocol.Message{}
+		forwardedCount, pendingCheckpointCount := 0, 0
+		s.forEachBlock(relayChain, func(block *protocol.Block) {
+			if block.Checkpoint != nil && block.Checkpoint.Unfinished.Count > 0 {
+				pendingCheckpointCount++
 			}
+			for _, message := range block.Outgoing {
+				if message.Kind == protocol.MessageEvent {
+					emitted[message.Recipient] = append(emitted[message.Recipient], message)
+				} else {
+					forwardedCount++
+				}
+			}
+		})
+		require.GreaterOrEqual(t, pendingCheckpointCount, checkpointCount)
+		s.requireCheckpointsOnSchedule(relayChain)
+		for _, subscriber := range subscribers {
+			s.forEachBlock(subscriber, func(block *protocol.Block) { consumed[subscriber] = append(consumed[subscriber], block.Consumed...) })
+			require.Len(t, emitted[subscriber], forwardedCount, "events for chain %d", subscriber)
+			require.Equal(t, emitted[subscriber], consumed[subscriber], "events for chain %d", subscriber)
 		}
 	})
-	require.GreaterOrEqual(t, pendingCheckpointCount, checkpointCount)
-	s.requireCheckpointsOnSchedule(relayChain)
-	for _, subscriber := range subscribers {
-		s.forEachBlock(subscriber, func(block *protocol.Block) { consumed[subscriber] = append(consumed[subscriber], block.Consumed...) })
-		require.Len(t, emitted[subscriber], forwardedCount, "events for chain %d", subscriber)
-		require.Equal(t, emitted[subscriber], consumed[subscriber], "events for chain %d", subscriber)
-	}
 }
 
 // waitForCheckpoints returns when validator 0 has seen count further checkpoints of chain.

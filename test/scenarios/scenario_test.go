@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"path/filepath"
 	"runtime"
@@ -20,6 +21,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/lab/localnet"
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
 	"github.com/corvane-pay/cairn/internal/ops/audit"
+	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/test/harness"
 )
 
@@ -63,6 +65,16 @@ func newSpec() testnet.Spec {
 	spec.Seed, spec.Archives, spec.Chains, spec.StateBytes = rand.Uint64(), 1, 1000, 4<<20
 	spec.RelayChains = []client.ChainID{relayChain, otherRelayChain}
 	return spec
+}
+
+// runOnEachVersion runs test with spec in protocol versions 3 and 4, which execute, deliver and restore with different code.
+func runOnEachVersion(t *testing.T, spec testnet.Spec, test func(*testing.T, testnet.Spec)) {
+	t.Parallel()
+	for _, version := range []uint32{protocol.Version3, protocol.Version4} {
+		versionSpec := spec
+		versionSpec.ProtocolVersion = version
+		t.Run(fmt.Sprint("version-", version), func(t *testing.T) { test(t, versionSpec) })
+	}
 }
 
 // scenario is a running network with a verifying client and a load generator.
