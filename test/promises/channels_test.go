@@ -2,6 +2,7 @@ package promises
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/lab/loadhistory"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
+	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -173,6 +175,9 @@ func (w *workload) checkChannels() {
 	}
 	for _, read := range w.channels.reads {
 		requireInRange := func(name string, actual uint64, minimum, maximum int) {
+			if w.Spec.GetProtocolVersion() >= protocol.Version4 {
+				maximum = math.MaxInt // A stream also numbers the messages of other chains.
+			}
 			require.True(w.t, int(actual) >= minimum && int(actual) <= maximum, "%+v: expected %s from %d to %d", read, name, minimum, maximum)
 		}
 		outgoing, incoming := channelKey{read.merchant, read.customer}, channelKey{read.customer, read.merchant}

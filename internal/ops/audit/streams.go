@@ -171,16 +171,20 @@ func (m *version4Model) checkAcks() {
 // compareAck checks that ack repeats what this partition had certified by then.
 func (m *version4Model) compareAck(ack timedAck) {
 	stream := &m.streams[ack.header.Partition]
-	for len(stream.consumptions) > 1 && stream.consumptions[1].height <= ack.Height {
+	hasStated := func(index int) bool {
+		return index < len(stream.consumptions) &&
+			stream.consumptions[index].height <= ack.Height && stream.consumptions[index].timestamp <= ack.header.Timestamp
+	}
+	for hasStated(1) {
 		stream.consumptions = stream.consumptions[1:]
 	}
 	var stated consumption
-	if len(stream.consumptions) > 0 && stream.consumptions[0].height <= ack.Height {
+	if hasStated(0) {
 		stated = stream.consumptions[0]
 	}
 	// A recovery can discard the batch that an ack names, but not a message that the ack covers.
 	isBatchKnown := ack.Height <= m.header.Height && ack.header.Generation == m.header.Generation
-	if ack.Length != stated.length || stated.timestamp > ack.header.Timestamp {
+	if ack.Length != stated.length {
 		m.reportPrematureAck(ack, stated.length)
 	} else if isBatchKnown && ack.Congestion.ComputeHash() != stated.congestionHash {
 		m.addViolation(CheckLedgerRules, "batch %d of partition %d has other congested chains than batch %d of partition %d",
@@ -189,7 +193,7 @@ func (m *version4Model) compareAck(ack timedAck) {
 }
 
 func (a *auditor) reportPrematureAck(ack timedAck, consumedLength uint64) {
-	a.addViolation(CheckOutboxes, "%d messages left the stream in batch %d of partition %d, but batch %d of partition %d consumed %d, or is later",
+	a.addViolation(CheckOutboxes, "%d messages left the stream in batch %d of partition %d, but by then and by its batch %d, partition %d had consumed %d",
 		ack.Length, ack.header.Height, ack.header.Partition, ack.Height, ack.Partition, consumedLength)
 }
 
