@@ -7,7 +7,8 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
-// ErrCorruptSavepoint reports a stored savepoint that another restore can repair.
+// ErrCorruptSavepoint reports a stored savepoint that another restore can repair. From protocol version 4, an
+// execution or ExecutorConfig.OnFailure can report it too, for a page that belongs to no chain.
 var ErrCorruptSavepoint = errors.New("corrupt savepoint")
 
 // Engine is the implementation of some protocol versions for one partition on one node.

@@ -85,7 +85,7 @@ func (r *Replica) finishApply(batch *engine.Batch, executed *candidate, err erro
 		err = r.commitBatch(batch, executed)
 	}
 	if err != nil {
-		r.stopPartition(fmt.Errorf("apply batch %d: %w", height, err))
+		r.handleLedgerError(r.ledger, fmt.Errorf("apply batch %d: %w", height, err))
 	}
 	if r.hasUnappliedBatches() {
 		r.scheduleApply(0)

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/corvane-pay/cairn/internal/engine"
@@ -32,7 +33,7 @@ func (r *Replica) openLedger() error {
 				r.handleChainStateChange(id, state, cause)
 			})
 		},
-		OnFailure: func(cause error) { r.handleLedgerReport(func() { r.stopPartition(cause) }) },
+		OnFailure: func(cause error) { r.handleLedgerReport(func() { r.handleLedgerError(opened, cause) }) },
 	})
 	if err != nil {
 		return err
@@ -50,6 +51,17 @@ func (r *Replica) openLedger() error {
 	r.appendBufferedBatches()
 	r.scheduleApply(0)
 	return nil
+}
+
+// handleLedgerError stops the partition, unless a restore can replace the data that failed has found damaged.
+func (r *Replica) handleLedgerError(failed engine.Executor, cause error) {
+	switch {
+	case !errors.Is(cause, engine.ErrCorruptSavepoint) || r.config.Archive:
+		r.stopPartition(cause)
+	case failed == r.ledger:
+		r.config.Logger.Error("the stored state is damaged; restoring from peers", "error", cause)
+		r.closeLedger(ErrNotReady)
+	}
 }
 
 // closeLedger ends every request that waits for the ledger.

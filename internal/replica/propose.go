@@ -143,7 +143,7 @@ func (r *Replica) prepareBuild(height protocol.BatchHeight, round protocol.Round
 			r.candidates.addCandidate(built)
 		}
 		if err != nil {
-			r.stopPartition(fmt.Errorf("propose batch %d: %w", height, err))
+			r.handleLedgerError(r.ledger, fmt.Errorf("propose batch %d: %w", height, err))
 		}
 	}
 }

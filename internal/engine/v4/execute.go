@@ -74,7 +74,7 @@ func (b *batchExecutor) runExecution(run func(*partition.Execution) error) (*par
 	result.Failures = nil // A repair can end before the commit.
 	if err != nil {
 		b.spare = result
-		return nil, translateError(err)
+		return nil, b.state.store.ClassifyError(translateError(err))
 	}
 	return result, nil
 }

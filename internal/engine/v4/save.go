@@ -195,7 +195,9 @@ func (s *saver) startWrite() {
 	}
 	var err error
 	s.state.config.StoreLoop.Offload(func() { err = write.writeSavepoint() }, func() {
-		if err != nil {
+		if isUnreadable(err) {
+			s.state.stopAll(s.state.store.ClassifyError(err))
+		} else if err != nil {
 			s.state.stopAll(err)
 		} else if s.state.isActive() {
 			s.finishWrite(&write)

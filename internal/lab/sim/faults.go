@@ -257,7 +257,10 @@ func (s *simulation) injectStoreCorruption(n *node) bool {
 	if err != nil || len(keys) == 0 || !s.canLoseState(n) {
 		return false
 	}
-	key := drawElement(s.random, keys...)
+	return s.corruptItem(n, store, drawElement(s.random, keys...))
+}
+
+func (s *simulation) corruptItem(n *node, store *storage.PartitionStore, key storage.Key) bool {
 	value, err := store.Read(key)
 	n.isCorrupt = true
 	return err == nil && n.disk.engine.Write([]storage.Mutation{{Key: key[:], Value: s.flipRandomBit(value)}}) == nil

@@ -75,6 +75,14 @@ func (c *checker) measureTipTraffic(partition protocol.PartitionID) traffic {
 
 // countUnconsumed returns the number of certified messages that are in a stream or an inbox.
 func (c *checker) countUnconsumed() (count int) {
+	// The checker does not believe the certificates that a Byzantine leader sends.
+	for _, n := range c.simulation.listNodes((*node).isHonestAndRunning) {
+		for _, hosted := range n.process.replicas {
+			if applied := hosted.Status().Applied; applied != nil && c.simulation.usesStreams() {
+				c.observeCertified(&applied.Header)
+			}
+		}
+	}
 	for partition := range protocol.PartitionID(c.simulation.network.PartitionCount) {
 		count += c.measureTipTraffic(partition).messageCount
 	}

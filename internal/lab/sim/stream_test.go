@@ -59,6 +59,23 @@ func TestSeedsWithAByzantineLeaderOfVersion4(t *testing.T) {
 	})
 }
 
+func TestSeedsOfVersion4WithValidatorsOfSeveralNodes(t *testing.T) {
+	runScenarioVariants(t, "substitute provider", func(chosen *scenario) {
+		chosen.protocolVersion, chosen.partitionCount = protocol.Version4, 2+chosen.validatorCount%2
+		chosen.splitsValidators, chosen.byzantineCount = true, 0
+		chosen.faults = slices.DeleteFunc(chosen.faults, func(kind faultKind) bool { return kind.name == "committee change" })
+	})
+}
+
+// stopChain fails a save of chain id on nodes.
+func (s *simulation) stopChain(id protocol.ChainID, nodes []*node) {
+	for _, n := range nodes {
+		n.faults.Set(fault.Settings{FailWrites: fault.Rule{Probability: 1, Chain: &id}})
+	}
+	s.submitOperation(s.signOperation(protocol.Operation{Chain: id, Kind: protocol.OperationPublish}), func() {})
+	s.runFor(2 * s.network.CheckpointInterval)
+}
+
 // measureCredit returns the virtual time until a payment from sender is consumed and acknowledged, or more than timeout.
 // Nothing else may pay recipient meanwhile.
 func (s *simulation) measureCredit(sender, recipient protocol.ChainID, timeout time.Duration) time.Duration {
@@ -156,6 +173,32 @@ func TestParkedMessagesKeepTheirOrder(t *testing.T) {
 	runUnderLeader(t, adversary{parksMessages: true, sides: allSides}, eventParkedMessages)
 }
 
+// The inbox belongs to no chain, so no repair of one can replace a page of it.
+func TestNodeWithADamagedInboxRestoresWithoutARestart(t *testing.T) {
+	t.Parallel()
+	const payer = 1
+	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/6, 1); seed++ {
+		s := launchVersion4(t, seed, func(chosen *scenario) { chosen.options.MaxBatchMessages = 1000 })
+		recipient, damaged := s.findRemoteRecipient(payer), s.nodes[0]
+		s.stopChain(recipient, s.nodes[1:3])
+		legs := slices.Repeat([]protocol.Leg{{Recipient: recipient, Amount: 1}}, 500)
+		s.submitOperation(s.signOperation(protocol.Operation{Chain: payer, Kind: protocol.OperationTransfer, Legs: legs}), func() {})
+		s.runFor(2 * time.Second)
+		store := damaged.process.stores[s.network.PartitionOf(recipient)]
+		keys, err := store.ListKeys()
+		require.NoError(t, err)
+		for _, key := range keys {
+			s.corruptItem(damaged, store, key)
+		}
+		process := damaged.process
+		s.healNetwork()
+		s.requireRecovery()
+		require.NoError(t, s.checker.violation, "seed %d", seed)
+		require.Same(t, process, damaged.process, "seed %d", seed)
+		require.Positive(t, process.getReplica(s.network.PartitionOf(recipient)).Status().Restore.DownloadedBytes, "seed %d", seed)
+	}
+}
+
 func TestForgingSubstituteIsReplaced(t *testing.T) {
 	t.Parallel()
 	const payer, trialCount = 1, 12
@@ -187,11 +230,7 @@ func TestCongestedChainRefusesOperationsAndDelaysNoOtherChain(t *testing.T) {
 	s := launchVersion4(t, *firstSeed, func(chosen *scenario) {
 		chosen.canCongest, chosen.options.MaxBatchMessages = true, v4.CongestionThreshold
 	})
-	for _, n := range s.nodes {
-		n.faults.Set(fault.Settings{FailWrites: fault.Rule{Probability: 1, Chain: new(protocol.ChainID(stopped))}})
-	}
-	s.submitOperation(s.signPayment(stopped, payer), func() {})
-	s.runFor(2 * s.network.CheckpointInterval)
+	s.stopChain(stopped, s.nodes)
 
 	legs := slices.Repeat([]protocol.Leg{{Recipient: stopped, Amount: 1}}, legCount)
 	for range 8 {

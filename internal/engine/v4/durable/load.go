@@ -127,15 +127,19 @@ func (s *Store) LoadLatest(config partition.Config, runParallel func(count int, 
 	if err == nil {
 		return state, nil
 	}
-	err = fmt.Errorf("load the savepoint at batch %d of partition %d: %w", certificate.Header.Height, config.Partition, err)
+	return nil, s.ClassifyError(fmt.Errorf("load the savepoint at batch %d of partition %d: %w", certificate.Header.Height, config.Partition, err))
+}
+
+// ClassifyError adds engine.ErrCorruptSavepoint to an error that shows damaged data in a store that still works. It does not block.
+func (s *Store) ClassifyError(err error) error {
 	for _, damage := range []error{
 		storage.ErrCorrupt, storage.ErrNotFound, merkle.ErrInvalidPage, partition.ErrInvalidSnapshot, outcomes.ErrInvalidData,
 	} {
 		if errors.Is(err, damage) && s.Pages.Err() == nil {
-			return nil, fmt.Errorf("%w: %w", engine.ErrCorruptSavepoint, err)
+			return fmt.Errorf("%w: %w", engine.ErrCorruptSavepoint, err)
 		}
 	}
-	return nil, err
+	return err
 }
 
 func (s *Store) loadSavepoint(config partition.Config, certificate *protocol.Certificate, runParallel func(int, func(int))) (*State, error) {
