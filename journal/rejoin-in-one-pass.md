@@ -51,7 +51,21 @@ In one process without a transport, version 4 needed 4.3 and 4.7 CPU-seconds per
 That benchmark allocates every response, because only the transport recycles them. It does not show a gain, and the
 difference is not explained.
 
+Two further single runs of version 4 on that machine, while other work kept its load near 100:
+
+| Network | Rejoin | The joiner's CPU time; peak memory | Checks |
+|---|---|---|---|
+| 4 validators, 8 million consecutive chain IDs without records, 2 partitions, 4,000 payments/s | 3.3 s for 529 MB | 8.3 s; 2.4 GB | All balances, and no audit |
+| 10 validators of which 7 are wiped, 350 MB, 500 payments/s | 2.3 s | 2.3 s; 0.4 GB | The audit passed. |
+
+Most chains of the first run were still at genesis, where a snapshot has half the usual size.
+
 ## Timers
 
 Every timeout runs on one tick of 50 ms. A gap of more than 200 ms between two runs of the download moves all of its start
 times forward, so the node's own stall neither expires a request nor enters the median from which timeouts follow.
+
+## What the tests missed at first
+
+Of 14 deliberate bugs, 8 survived the first tests. The test of a paused joiner passed without the rule above, because
+second requests to other sources hid the raised timeout. Each of the 8 now fails a test.
