@@ -196,8 +196,9 @@ func (s *saver) startWrite() {
 	var err error
 	s.state.config.StoreLoop.Offload(func() { err = write.writeSavepoint() }, func() {
 		if isUnreadable(err) {
-			s.state.stopAll(s.state.store.ClassifyError(err))
-		} else if err != nil {
+			err = s.state.store.ClassifyError(err)
+		}
+		if err != nil {
 			s.state.stopAll(err)
 		} else if s.state.isActive() {
 			s.finishWrite(&write)

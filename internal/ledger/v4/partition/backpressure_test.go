@@ -54,6 +54,7 @@ func (n *testNetwork) fillStream(halted protocol.PartitionID) {
 }
 
 func TestHaltedPartitionNeitherGrowsAFullStreamNorStopsARelay(t *testing.T) {
+	t.Parallel()
 	n := newTestNetwork(t, networkOptions{partitionCount: 3, nodeCount: 1, chainCount: 400, relayCount: 1})
 	own := n.network.PartitionOf(relay)
 	halted, remote := (own+1)%3, (own+2)%3
