@@ -18,12 +18,18 @@ function createOperationItem({ operation, decline_reason: declineReason }) {
   return createElement("li", {}, `${result} ${formatKind(operation.kind)} `, createCode(operation.id), " ", createUserText(operation.key));
 }
 
+// From protocol version 4 on, a checkpoint can have inputs, and states no snapshot size.
 function createBlockContent(row, page) {
-  const { checkpoint, consumed, operations, outgoing } = row.block;
-  if (checkpoint) {
-    return createElement("span", {}, createElement("span", { className: "badge" }, "checkpoint"),
-      `${formatCount(checkpoint.unfinished_messages, "unfinished message")}, snapshot of ${formatBytes(checkpoint.snapshot_bytes)}`);
-  }
+  const { checkpoint } = row.block;
+  if (!checkpoint) return createInputList(row, page);
+  const size = checkpoint.snapshot_bytes === "0" ? "" : `, snapshot of ${formatBytes(checkpoint.snapshot_bytes)}`;
+  const note = createElement("span", {}, createElement("span", { className: "badge" }, "checkpoint"),
+    formatCount(checkpoint.unfinished_messages, "unfinished message") + size);
+  return row.consumed_count + row.operation_count > 0 ? createElement("div", {}, createInputList(row, page), note) : note;
+}
+
+function createInputList(row, page) {
+  const { consumed, operations, outgoing } = row.block;
   const items = [
     ...consumed.map((message) => createMessageItem("Received", "from", message.sender, message, page)),
     ...operations.map(createOperationItem),
