@@ -29,6 +29,14 @@ const (
 // storeScrubCounters holds the metrics of scrubStore.
 type storeScrubCounters struct{ byteCount, passCount atomic.Uint64 }
 
+// waitForBytes is limiter.WaitN for a byteCount that may exceed the burst, as a piece of a savepoint does.
+func waitForBytes(ctx context.Context, limiter *rate.Limiter, byteCount int) (err error) {
+	for ; err == nil && byteCount > 0; byteCount -= limiter.Burst() {
+		err = limiter.WaitN(ctx, min(byteCount, limiter.Burst()))
+	}
+	return err
+}
+
 // scrubStore verifies the checkpoint store in paced passes, until ctx ends.
 // A damaged table fails its engine, which findRepairableCorruption then reports.
 func (n *node) scrubStore(ctx context.Context) error {
@@ -41,7 +49,7 @@ func (n *node) scrubStore(ctx context.Context) error {
 			bytesPerSecond /= yieldingScrubDivisor
 		}
 		limiter.SetLimit(bytesPerSecond)
-		return limiter.WaitN(ctx, byteCount)
+		return waitForBytes(ctx, limiter, byteCount)
 	}
 	if set != nil {
 		n.tasks.Go(func() error { return n.verifyChainsAfterDamage(ctx, set) })

@@ -3,8 +3,11 @@ package node
 import (
 	"log/slog"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"github.com/corvane-pay/cairn/internal/ledger"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
@@ -19,4 +22,12 @@ func TestFailedScrubIsReportedUntilOneSucceeds(t *testing.T) {
 	n.reportScrub(nil)
 	n.warnings.describeWarnings(status)
 	require.Empty(t, status.WarningsByKind)
+}
+
+func TestScrubPacesAReadAboveTheBurst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start := time.Now()
+		require.NoError(t, waitForBytes(t.Context(), rate.NewLimiter(100, 100), 350))
+		require.Equal(t, 2500*time.Millisecond, time.Since(start))
+	})
 }
