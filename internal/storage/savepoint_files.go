@@ -34,14 +34,19 @@ func (d *Directory) prepareSavepoints(partition protocol.PartitionID) (Files, er
 	return files, err
 }
 
+// SetSavepointsRoot makes a store without a data directory keep its savepoint files below root. It must precede OpenPartition.
+func (s *Store) SetSavepointsRoot(root Files) { s.prepareSavepoints = root.prepareSavepoints }
+
 func newMemorySavepoints(memory vfs.FS) func(protocol.PartitionID) (Files, error) {
-	return func(partition protocol.PartitionID) (Files, error) {
-		files := Files{memory, fmt.Sprint(savepointsPrefix, partition)}
-		if err := memory.MkdirAll(files.Path, directoryMode); err != nil {
-			return files, err
-		}
-		return files, Files{memory, "/"}.SyncNames()
+	return Files{memory, "/"}.prepareSavepoints
+}
+
+func (f Files) prepareSavepoints(partition protocol.PartitionID) (Files, error) {
+	files := Files{f.FS, f.GetPath(fmt.Sprint(savepointsPrefix, partition))}
+	if err := f.FS.MkdirAll(files.Path, directoryMode); err != nil {
+		return files, err
 	}
+	return files, f.SyncNames()
 }
 
 // GetPath returns the path of the file name.

@@ -159,22 +159,26 @@ func (v *verification) addProgress(verifiedCount, skippedCount protocol.BatchHei
 	}
 }
 
-// acquireEngine returns a scratch engine that no other period of partition uses.
-func (v *verification) acquireEngine(partition protocol.PartitionID) (engine storage.Engine, release func(), err error) {
+// acquireStore returns a scratch store whose engine and savepoint files no other period of partition uses.
+func (v *verification) acquireStore(partition protocol.PartitionID) (store *storage.Store, release func(), err error) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	use := engineUse{partition: partition}
 	for v.busyEngines[use] {
 		use.index++
 	}
+	path := filepath.Join(v.options.ScratchPath, fmt.Sprint(use.index))
 	if use.index == len(v.engines) {
-		if engine, err = storage.OpenPebbleEngine(vfs.Default, filepath.Join(v.options.ScratchPath, fmt.Sprint(use.index)), slog.Default()); err != nil {
+		engine, err := storage.OpenPebbleEngine(vfs.Default, path, slog.Default())
+		if err != nil {
 			return nil, nil, err
 		}
 		v.engines = append(v.engines, engine)
 	}
 	v.busyEngines[use] = true
-	return v.engines[use.index], func() {
+	store = storage.NewStore(v.engines[use.index], nil)
+	store.SetSavepointsRoot(storage.Files{FS: vfs.Default, Path: path + "-savepoints"})
+	return store, func() {
 		v.mutex.Lock()
 		defer v.mutex.Unlock()
 		delete(v.busyEngines, use)
@@ -189,12 +193,12 @@ func (v *verification) verifyPeriod(ctx context.Context, p *period) error {
 			return nil
 		}
 	}
-	engine, release, err := v.acquireEngine(p.partition.id)
+	store, release, err := v.acquireStore(p.partition.id)
 	if err != nil {
 		return err
 	}
 	defer release()
-	replay, err := v.startReplay(ctx, p, storage.NewStore(engine, nil))
+	replay, err := v.startReplay(ctx, p, store)
 	if err != nil {
 		return err
 	}
