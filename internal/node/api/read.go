@@ -62,12 +62,17 @@ func readState[T any](ctx context.Context, p *partition, options *cairnv1.ReadOp
 			}
 		})
 		var result answer
-		select {
-		case result = <-answers:
-		case <-ctx.Done():
-			return zero, nil, ctx.Err()
-		case <-interrupted: // The loop may be blocked.
-			return zero, nil, cmp.Or(p.checkServing(), replica.ErrNotReady)
+		for hasAnswer := false; !hasAnswer; {
+			select {
+			case result, hasAnswer = <-answers:
+			case <-ctx.Done():
+				return zero, nil, ctx.Err()
+			case <-interrupted: // The loop may be blocked. After a stall of the process, it may serve again already.
+				interrupted = p.watchInterruption().Done()
+				if err := p.checkServing(); err != nil {
+					return zero, nil, err
+				}
+			}
 		}
 		if result.err == nil {
 			position, err := p.describePosition(result.certificate, options)
