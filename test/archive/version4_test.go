@@ -25,7 +25,8 @@ func isVersion4Test(t *testing.T) bool { return strings.HasPrefix(t.Name(), "Tes
 func TestVersion4(t *testing.T) {
 	t.Parallel()
 	t.Run("WipedArchivesServeAllHistoryFromS3", TestWipedArchivesServeAllHistoryFromS3)
-	t.Run("HistoryStoreIsVerifiedByPeriod", TestHistoryStoreIsVerifiedByPeriod)
+	t.Run("ValidatorStartsFromASnapshotFile", TestValidatorStartsFromASnapshotFile)
+	t.Run("NetworkIsRebuiltFromTheStoreAfterEveryMachineIsLost", TestNetworkIsRebuiltFromTheStoreAfterEveryMachineIsLost)
 }
 
 // readStatement returns the rows of chain id since genesis, which must lead to its current balance.

@@ -3,6 +3,7 @@ package historystore
 import (
 	"cmp"
 	"encoding/binary"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -129,7 +130,11 @@ func (h *coldHistory) addStream(body *v4.Body, peer protocol.PartitionID) {
 	body.Incoming = append(body.Incoming, v4.Range{Partition: peer, Start: start, Count: count})
 	body.Outgoing = append(body.Outgoing, v4.Range{Partition: peer, Start: start, Count: count})
 	if h.header.Height%4 == 0 {
-		peaks := []v4.Hash{h.drawHash(), h.drawHash(), h.drawHash(), h.drawHash()}
+		changedBits := uint64(1)<<bits.Len64(start^(start-4*count)) - 1
+		peaks := make([]v4.Hash, bits.OnesCount64(start&changedBits))
+		for index := range peaks {
+			peaks[index] = h.drawHash()
+		}
 		body.Acks = append(body.Acks, v4.Ack{Partition: peer, Height: h.header.Height, Length: start, Bytes: 42*start + h.Uint64N(40), Peaks: peaks})
 	}
 	for offset := range count {
