@@ -157,7 +157,7 @@ func TestResumeKeepsTheBatchesThatOnlyAStoreHolds(t *testing.T) {
 	// Each statement reaches only one partition.
 	for _, node := range n.ListValidatorNodes(0) {
 		n.submitStatement("resume", n.proposeStatement("resume", ""), "", node)
-		n.WaitUntilReady([]localnet.Node{node})
+		n.waitUntilResumedAlone([]localnet.Node{node})
 	}
 	require.NoError(t, n.Start(n.NewContext(), lost))
 	n.WaitUntilReady(n.ListNodes())

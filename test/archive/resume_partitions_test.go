@@ -142,7 +142,7 @@ func TestDiskThatReturnsAfterOnePartitionHasResumedIsCut(t *testing.T) {
 	require.NoError(t, n.Start(n.NewContext(), n.ListNodes()))
 	path := n.proposeStatement("resume", "")
 	n.submitStatement("resume", path, "", payerNodes[0])
-	n.WaitUntilReady(payerNodes)
+	n.waitUntilResumedAlone(payerNodes)
 
 	// No process remembers the statement, and only the first partition was given it.
 	require.NoError(t, n.Kill(n.NewContext(), n.ListNodes()))

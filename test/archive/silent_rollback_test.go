@@ -55,3 +55,17 @@ func (n *testNetwork) hasRecoveryCause(node localnet.Node, cause recovery.Cause)
 	status, err := n.client.GetNodeStatus(n.NewContext(), netclient.ConvertNode(node.BuildEntry()))
 	return err == nil && len(status.Partitions) > 0 && status.Partitions[0].RecoveryCause == string(cause)
 }
+
+// waitUntilResumedAlone waits for nodes whose partition has a resume statement that another may still lack.
+// In protocol version 4 they then wait for the tip of that partition.
+func (n *testNetwork) waitUntilResumedAlone(nodes []localnet.Node) {
+	if n.Directory.Genesis.Committee.ProtocolVersion < protocol.Version4 {
+		n.WaitUntilReady(nodes)
+		return
+	}
+	for _, node := range nodes {
+		n.waitUntil(func() bool {
+			return n.hasRecoveryCause(node, recovery.CauseMissingTip) || n.hasRecoveryCause(node, recovery.CauseSettled)
+		})
+	}
+}
