@@ -38,6 +38,11 @@ func ComputeVoteDigest(
 	return computeHash(domainVote, codec.AppendUvarints(append(buffer, headerHash[:]...), excluded))
 }
 
+// ComputeSignatureListDigest returns what a leader signs to authenticate encodedList, which no certificate covers.
+func ComputeSignatureListDigest(network Hash, partition PartitionID, encodedList []byte) Hash {
+	return computeHash(domainSignatureList, append(codec.AppendUvarint(network[:], partition), encodedList...))
+}
+
 // AppendTo implements codec.Encoder.
 func (v *Vote) AppendTo(buffer []byte) []byte {
 	return append(codec.AppendUvarints(codec.AppendUvarint(buffer, v.Member), v.Excluded), v.Signature[:]...)

@@ -6,8 +6,8 @@ import (
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
 )
 
-// earlyJob checks a signature list before the proposal of its height arrives. Any member may have
-// written that list, so a result counts only for the same key, digest and signature.
+// earlyJob checks a signature list before the proposal of its height arrives. Its leader may be
+// faulty, so a result counts only for the same key, digest and signature.
 type earlyJob struct {
 	signatureJob
 	height protocol.BatchHeight

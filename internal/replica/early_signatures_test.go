@@ -58,31 +58,43 @@ func TestVoterChecksItsShareInOneGroupBeforeTheProposalArrives(t *testing.T) {
 	require.InDelta(t, listedOperationCount*2/3, len(recorder.groups[0]), listedOperationCount/5)
 }
 
-func TestUselessListCostsNoVoteAndSilencesOnlyItsSender(t *testing.T) {
-	const wireVersion, wireSignatureList, checkCount, checkBytes = 1, 17, 30, 128
-	leader, voter, recorder := launchListingCluster(t)
-	c := leader.cluster
-	sendUselessList := func() {
-		payload := codec.AppendUvarint([]byte{wireVersion, wireSignatureList}, voter.ledger.NextHeight())
-		payload = codec.AppendCount(codec.AppendCount(codec.AppendBool(payload, false), 0), checkCount)
-		for index := range checkCount * checkBytes {
-			payload = append(payload, byte(index%251))
-		}
-		// The voter is the only member that never forwards a list to it.
-		voter.HandleMessage(voter.self, peer.LaneConsensus, payload)
+// sendUselessList gives voter a list of invalid signatures, which the leader has not signed.
+func sendUselessList(from, voter *testNode) {
+	const wireVersion, wireSignatureList, checkCount, checkBytes, signatureBytes = 1, 17, 30, 128, 64
+	payload := codec.AppendUvarint([]byte{wireVersion, wireSignatureList}, voter.ledger.NextHeight())
+	payload = codec.AppendCount(codec.AppendBool(payload, false), checkCount)
+	for index := range checkCount*checkBytes + signatureBytes {
+		payload = append(payload, byte(index%251))
 	}
-	timeoutCount := voter.machine.Status().Counters.Timeouts
-	sendUselessList()
-	require.False(t, certifyOneBatch(leader, voter), "a node accepts one list per height")
-	require.Len(t, recorder.groups, 2)
-	require.NotContains(t, recorder.groups[0], true)
-	require.Equal(t, timeoutCount, voter.machine.Status().Counters.Timeouts)
-	recorder.groups = nil
+	voter.HandleMessage(from.self, peer.LaneConsensus, codec.AppendCount(payload, 0))
+}
 
-	sendUselessList()
+func TestListOfAnotherMemberCausesNoCheckAndDisplacesNothing(t *testing.T) {
+	leader, voter, recorder := launchListingCluster(t)
+
+	sendUselessList(voter, voter)
 
 	require.True(t, certifyOneBatch(leader, voter))
 	require.Len(t, recorder.groups, 1)
 	require.NotContains(t, recorder.groups[0], false)
-	require.NoError(t, leader.submitOperation(c.newTransfer(0, 1, 0)).Err)
+}
+
+func TestUselessListCostsNoVoteAndSilencesItsLeaderForAWhile(t *testing.T) {
+	leader, voter, recorder := launchListingCluster(t)
+	timeoutCount := voter.machine.Status().Counters.Timeouts
+	sendUselessList(leader, voter)
+	require.False(t, certifyOneBatch(leader, voter), "a node accepts one list per height")
+	require.Len(t, recorder.groups, 2)
+	require.NotContains(t, recorder.groups[0], true)
+	recorder.groups = nil
+
+	sendUselessList(leader, voter)
+
+	leader.cluster.RunFor(10 * time.Second)
+	require.Empty(t, recorder.groups)
+	require.Equal(t, leader.self, voter.machine.Leader())
+	require.True(t, certifyOneBatch(leader, voter))
+	require.Len(t, recorder.groups, 1)
+	require.NotContains(t, recorder.groups[0], false)
+	require.Equal(t, timeoutCount, voter.machine.Status().Counters.Timeouts)
 }

@@ -9,8 +9,9 @@ import (
 )
 
 // A leader lists the owner signatures of a batch before it builds that batch, so that voters check their share
-// while the proposal is built, sent and executed. A list needs no authentication: the driver uses a result only
-// for the key, digest and signature that its own execution names. See docs/internals/consensus.md#signature-lists.
+// while the proposal is built, sent and executed. The driver uses a result only for the key, digest and signature
+// that its own execution names. The leader signs the list only so that no other member can displace it, or
+// cause work. See docs/internals/consensus.md#signature-lists.
 
 const (
 	// maxListedSignatures bounds the work that one list can cause.
@@ -22,6 +23,7 @@ const (
 // SignatureList is this node's share of the owner signatures that the batch at Height will probably need.
 type SignatureList struct {
 	Height protocol.BatchHeight
+	// Sender is the leader that wrote the list, and not its forwarder.
 	Sender protocol.PublicKey
 	Checks []protocol.SignatureCheck
 }
@@ -31,18 +33,24 @@ type signatureListMessage struct {
 	height protocol.BatchHeight
 	// splitsChecks predicts that field of the header.
 	splitsChecks bool
+	checks       []protocol.SignatureCheck
+	// signature is the leader's, and covers the fields above.
+	signature protocol.Signature
 	// leaves lists the members to which the recipient forwards the message.
 	leaves []protocol.MemberIndex
-	checks []protocol.SignatureCheck
 }
 
 func (*signatureListMessage) getKind() messageKind { return kindSignatureList }
 
 func (m *signatureListMessage) AppendTo(buffer []byte) []byte {
+	return codec.AppendUvarints(append(m.appendSignedFields(buffer), m.signature[:]...), m.leaves)
+}
+
+func (m *signatureListMessage) appendSignedFields(buffer []byte) []byte {
 	const checkBytes = len(protocol.PublicKey{}) + len(protocol.Hash{}) + len(protocol.Signature{})
 	buffer = slices.Grow(buffer, smallMessageBytes+checkBytes*len(m.checks))
 	buffer = codec.AppendBool(codec.AppendUvarint(buffer, m.height), m.splitsChecks)
-	buffer = codec.AppendCount(codec.AppendUvarints(buffer, m.leaves), len(m.checks))
+	buffer = codec.AppendCount(buffer, len(m.checks))
 	for index := range m.checks {
 		check := &m.checks[index]
 		buffer = append(append(append(buffer, check.Key[:]...), check.Digest[:]...), check.Signature[:]...)
@@ -53,12 +61,17 @@ func (m *signatureListMessage) AppendTo(buffer []byte) []byte {
 func (m *signatureListMessage) Decode(reader *codec.Reader) {
 	m.height = codec.ReadUnsigned[protocol.BatchHeight](reader)
 	m.splitsChecks = reader.ReadBool()
-	m.leaves = codec.ReadUvarints[protocol.MemberIndex](reader, protocol.MaxMembers)
 	m.checks = codec.ReadListFunc(reader, maxListedSignatures, func(check *protocol.SignatureCheck) {
 		reader.ReadFixed(check.Key[:])
 		reader.ReadFixed(check.Digest[:])
 		reader.ReadFixed(check.Signature[:])
 	})
+	reader.ReadFixed(m.signature[:])
+	m.leaves = codec.ReadUvarints[protocol.MemberIndex](reader, protocol.MaxMembers)
+}
+
+func (m *signatureListMessage) isForHalf(half protocol.Half) bool {
+	return !m.splitsChecks || len(m.checks) > 0 && protocol.GetOperationHalf(m.checks[0].Digest) == half
 }
 
 // signatureLists sends, forwards and accepts at most one list per height. It affects only latency.
@@ -68,7 +81,7 @@ type signatureLists struct {
 	tree     *proposalTree
 
 	forwardedHeight, acceptedHeight protocol.BatchHeight
-	// penaltyTimes holds the time of each member's latest useless list.
+	// penaltyTimes holds the time of each leader's latest useless list.
 	penaltyTimes map[protocol.PublicKey]time.Time
 }
 
@@ -116,6 +129,10 @@ func (s *signatureLists) sendLists(checks []protocol.SignatureCheck, splitsCheck
 
 // sendThroughForwarders divides recipients into branches of the proposal tree's size. The first ones forward.
 func (s *signatureLists) sendThroughForwarders(message *signatureListMessage, recipients []protocol.MemberIndex) {
+	if len(recipients) == 0 {
+		return
+	}
+	message.signature = s.config.Signer.Sign(s.computeListDigest(message))
 	branchSize := 1 + s.committee.countForwarders()
 	branchCount := (len(recipients) + branchSize - 1) / branchSize
 	for branch, forwarder := range recipients[:branchCount] {
@@ -125,6 +142,10 @@ func (s *signatureLists) sendThroughForwarders(message *signatureListMessage, re
 		}
 		s.sendImmediately(message, s.committee.keys[forwarder])
 	}
+}
+
+func (s *signatureLists) computeListDigest(message *signatureListMessage) protocol.Hash {
+	return protocol.ComputeSignatureListDigest(s.network.ID, s.config.Partition, message.appendSignedFields(nil))
 }
 
 func (s *signatureLists) lacksSupport(member protocol.MemberIndex) bool {
@@ -138,13 +159,18 @@ func (s *signatureLists) handleList(from protocol.PublicKey, message *signatureL
 	if !isFromMember || !s.committee.isMember || s.getKnownPosition() != (Position{Height: message.height}) {
 		return
 	}
-	if from == s.getLeaderKey() && message.height > s.forwardedHeight {
+	leader := s.getLeaderKey()
+	if from == leader && message.height > s.forwardedHeight {
 		s.forwardedHeight = message.height
 		s.forwardList(message)
 	}
-	isPenalized := s.now.Sub(s.penaltyTimes[from]).Abs() < listPenalty
+	isPenalized := s.now.Sub(s.penaltyTimes[leader]).Abs() < listPenalty
 	isLagging := !isReady || message.height > s.position.Height+1
 	if message.height <= s.acceptedHeight || isPenalized || isLagging || !s.activity.isOwnVoteExpected() {
+		return
+	}
+	if !message.isForHalf(protocol.GetMemberHalf(s.committee.self)) ||
+		from != leader && !s.config.Verifier.Scheme().Verify(leader, s.computeListDigest(message), message.signature) {
 		return
 	}
 	s.acceptedHeight = message.height
@@ -153,7 +179,7 @@ func (s *signatureLists) handleList(from protocol.PublicKey, message *signatureL
 	predicted.SplitsChecks = message.splitsChecks
 	share := s.computeSignatureShare(&predicted)
 	s.output.SignatureList = &SignatureList{
-		Height: message.height, Sender: from,
+		Height: message.height, Sender: leader,
 		Checks: slices.DeleteFunc(message.checks, func(check protocol.SignatureCheck) bool { return !share.containsOperation(check.Digest) }),
 	}
 }

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"crypto/sha256"
+	"slices"
 	"testing"
 	"time"
 
@@ -93,4 +94,28 @@ func TestMemberOfThePreviousReleaseGetsNoList(t *testing.T) {
 	for _, n := range c.nodes {
 		require.Equal(t, isSupported(n) && n != traffic.leader, len(traffic.received[n]) > 0, "member %d", n.index)
 	}
+}
+
+func TestOnlyTheLeadersListForTheOwnHalfIsAccepted(t *testing.T) {
+	t.Parallel()
+	c, traffic := sendSignatureList(t, 16, func(*node) bool { return true })
+	others := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n == traffic.leader })
+	voter := others[0]
+	getHalf := func(n *node) protocol.Half { return protocol.GetMemberHalf(n.machine.committee.self) }
+	forger := others[slices.IndexFunc(others, func(n *node) bool { return getHalf(n) != getHalf(voter) })]
+	genuine := traffic.received[voter][0]
+	emptied := *genuine
+	emptied.checks = nil
+	deliverList := func(list *signatureListMessage) *SignatureList {
+		require.NoError(t, voter.machine.HandleMessage(voter.getTime(), forger.machine.key, encodeMessage(list)))
+		return voter.machine.TakeOutput().SignatureList
+	}
+	voter.machine.lists.acceptedHeight = 0
+
+	require.Nil(t, deliverList(&emptied), "an empty list would displace the leader's at no penalty")
+	require.Nil(t, deliverList(traffic.received[forger][0]), "the other half's list is empty for this voter")
+
+	accepted := deliverList(genuine)
+	require.Len(t, accepted.Checks, len(genuine.checks))
+	require.Equal(t, traffic.leader.machine.key, accepted.Sender, "a penalty must not fall on the forwarder")
 }
