@@ -115,5 +115,6 @@ func drawOptions(random *rand.Rand) (options replica.Options, leaderTerm time.Du
 	options.Proposals.SplitMinOperations, options.Proposals.SplitSpareVoters = drawElement(random, 0, 1, 1), 0
 	options.Proposals.ListMinOperations, options.Proposals.ListMaxDurationPerOperation = 1, time.Minute
 	options.Proposals.SendTimePerKilobyte = drawElement(random, 0, time.Hour, 10*time.Millisecond)
+	options.Proposals.ForcesTree = options.Proposals.SendTimePerKilobyte == time.Hour
 	return options, leaderTerm
 }

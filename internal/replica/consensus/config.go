@@ -111,6 +111,9 @@ type ProposalOptions struct {
 	// SendTimePerKilobyte is the CPU time that sending takes, inside and outside the process. From it and its spare cores a
 	// leader decides whether voters forward a proposal. With 0 it sends every copy. See docs/internals/consensus.md#the-tree.
 	SendTimePerKilobyte time.Duration
+	// ForcesTree sends every proposal of round 0 through forwarders. It is off because a hop delays a small proposal or
+	// committee, and serves only to test the tree with few members. See journal/voting-path-review.md.
+	ForcesTree bool
 	// ForwarderWait is how long a voter waits for its forwarder before it asks the leader.
 	// It grows with the size of the proposal and the round trip time to the forwarder.
 	ForwarderWait time.Duration

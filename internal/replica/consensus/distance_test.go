@@ -42,7 +42,7 @@ func TestBatchAcrossRegionsTakesTheExpectedOneWayDelays(t *testing.T) {
 	}{
 		"votes to the leader":   {func(o *ProposalOptions) { o.BroadcastRoundTripPerMember = 0 }, 4},
 		"votes to every member": {func(*ProposalOptions) {}, 3},
-		"forwarded proposals":   {func(o *ProposalOptions) { o.SendTimePerKilobyte = time.Hour }, 3},
+		"forwarded proposals":   {func(o *ProposalOptions) { o.ForcesTree = true }, 3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

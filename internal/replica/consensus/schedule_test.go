@@ -55,7 +55,7 @@ func newSchedule(seed uint64, memberCount int, profile faultProfile) *schedule {
 	s := &schedule{cluster: newCluster(seed, memberCount, observerCount), profile: profile, backups: map[*node]disk{}}
 	s.timing.LongFenceGrace = time.Second
 	s.changeEpochs(func(record *protocol.EpochRecord) { record.LeaderTerm = 2 * time.Second })
-	s.proposalOptions.SendTimePerKilobyte, s.proposalOptions.SplitSpareVoters = time.Duration(seed%2)*time.Hour, int(seed/2%2)
+	s.proposalOptions.ForcesTree, s.proposalOptions.SplitSpareVoters = seed%2 == 1, int(seed/2%2)
 	s.batchInterval, s.duplicateProbability = 200*time.Millisecond, 0.02
 	for _, n := range s.nodes {
 		n.clockOffset = s.drawDuration(400 * time.Millisecond)

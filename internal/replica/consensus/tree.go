@@ -81,7 +81,8 @@ func (c *committee) listLeaves(leader protocol.PublicKey, forwarders []protocol.
 // selectForwarders returns the forwarders for a proposal of proposalBytes, or nil to send it directly.
 func (t *proposalTree) selectForwarders(proposalBytes int) []protocol.MemberIndex {
 	c := t.committee
-	if t.position.Round > 0 || t.estimateSavedSendTime(proposalBytes) <= t.estimateForwardingDelay() && !t.shouldShareTree() {
+	isTreeFaster := t.estimateSavedSendTime(proposalBytes) > t.estimateForwardingDelay()
+	if t.position.Round > 0 || !isTreeFaster && !t.config.Proposals.ForcesTree && !t.shouldShareTree() {
 		return nil
 	}
 	candidates := t.listForwarderCandidates()
@@ -91,15 +92,16 @@ func (t *proposalTree) selectForwarders(proposalBytes int) []protocol.MemberInde
 	return candidates[:c.countForwarders()]
 }
 
-// estimateSavedSendTime returns how long the leader would need for the leaves' copies, less the share of one forwarder.
+// estimateSavedSendTime returns how long the leader would need for the leaves' copies, less the largest share of a forwarder.
 func (t *proposalTree) estimateSavedSendTime(proposalBytes int) time.Duration {
 	spareCores := 1.0
 	if t.config.GetSpareCores != nil {
 		spareCores = t.config.GetSpareCores()
 	}
 	forwarderCount := t.committee.countForwarders()
-	leafCount := float64(len(t.committee.otherKeys) - forwarderCount)
-	savedKilobytes := (leafCount - leafCount/float64(forwarderCount)) * float64(proposalBytes) / 1000
+	leafCount := len(t.committee.otherKeys) - forwarderCount
+	largestShare := (leafCount + forwarderCount - 1) / forwarderCount
+	savedKilobytes := float64((leafCount-largestShare)*proposalBytes) / 1000
 	return time.Duration(savedKilobytes * float64(t.config.Proposals.SendTimePerKilobyte) / spareCores)
 }
 

@@ -14,7 +14,7 @@ func launchTreeCluster(t *testing.T, memberCount int) *cluster {
 	t.Helper()
 	c := launchCluster(t, 1, memberCount, 0)
 	for _, n := range c.nodes {
-		n.machine.config.Proposals.SendTimePerKilobyte = time.Hour
+		n.machine.config.Proposals.ForcesTree = true
 	}
 	return c
 }
@@ -56,6 +56,7 @@ func TestLeaderUsesTheTreeIfItsOwnCopiesWouldTakeLongerThanAHop(t *testing.T) {
 		"busy cores and busy voters":   {40, 70, 85_000, 1.2, false},
 		"the same, large proposal":     {40, 70, 260_000, 1.2, true},
 		"four members, large proposal": {4, 70, 260_000, 0.2, false},
+		"four members save no copy":    {4, 5, 4_000_000, 0.15, false},
 	} {
 		leader := leaders[test.memberCount]
 		leader.config.GetSpareCores = func() float64 { return test.spareCores }
