@@ -65,6 +65,7 @@ func (r *Replica) recordBatchDuration(batch *engine.Batch, executed *candidate) 
 	duration, isSlowLeader := r.policy.RecordBatch(r.config.Loop.Now(), proposer.AppliedBatch{
 		Certificate: batch.Certificate, Counts: counts,
 		IsOwnProposal: executed.selection != nil, RoundTrip: r.machine.MarginRoundTrip(),
+		HasSpareVoters: r.hasSpareVoters(&batch.Certificate.Header),
 		CommitDuration: r.machine.GetCommitDuration(batch.Certificate.Header.Height),
 		MarginOverrun:  r.machine.GetMarginOverrun(batch.Certificate.Header.Height),
 		Lag:            r.machine.HighestCertificate().Header.Timestamp.Sub(batch.Certificate.Header.Timestamp),

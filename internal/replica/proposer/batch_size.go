@@ -34,6 +34,8 @@ type batchSizer struct {
 	typicalFixedDuration time.Duration
 	// roundTrip is the round trip time to the committee.
 	roundTrip time.Duration
+	// isBareQuorum reports that the latest batch had no spare voters.
+	isBareQuorum bool
 }
 
 func computeBatchCost(counts engine.BodyCounts) int {
@@ -47,9 +49,14 @@ func estimateFixedDuration(duration, commitDuration time.Duration) time.Duration
 }
 
 // computeTargetDuration returns how long a full batch should take if fixedDuration does not depend on its size.
-func (c *Config) computeTargetDuration(fixedDuration time.Duration) time.Duration {
-	variableDuration := min(variableToFixedRatio*fixedDuration, c.RoundTimeout)
-	return max(fixedDuration+variableDuration, c.RoundTimeout*2/5, 2*c.getNominalInterval())
+// In a bare quorum one member's timeout fails the round, so a batch stays below two timeouts while half of one remains variable.
+func (s *batchSizer) computeTargetDuration(fixedDuration time.Duration, config *Config) time.Duration {
+	timeout := config.RoundTimeout
+	variableDuration := min(variableToFixedRatio*fixedDuration, timeout)
+	if s.isBareQuorum {
+		variableDuration = min(variableDuration, max(timeout*19/10-fixedDuration, timeout/2))
+	}
+	return max(fixedDuration+variableDuration, timeout*2/5, 2*config.getNominalInterval())
 }
 
 // getLimit returns the largest cost of a proposal in round. The round trip time sets it after an idle period.
@@ -58,16 +65,21 @@ func (s *batchSizer) getLimit(round protocol.Round) int {
 }
 
 // recordBatch adapts the limit to a batch that took duration from proposal to application, of
-// which fixedDuration did not depend on its cost. It reports whether the batch was near the limit.
-func (s *batchSizer) recordBatch(cost int, duration, fixedDuration time.Duration, config *Config) (isFull bool) {
+// which commitDuration followed its lock. It reports whether the batch was near the limit.
+func (s *batchSizer) recordBatch(cost int, duration, commitDuration time.Duration, config *Config) (isFull bool) {
 	const riseDivisor, fallDivisor, limitDivisor = 32, 4, 4
 	isFull = 2*cost >= s.getLimit(0)
+	fixedDuration := estimateFixedDuration(duration, commitDuration)
 	change := fixedDuration - s.typicalFixedDuration
 	s.typicalFixedDuration += min(change/riseDivisor, change/fallDivisor)
 
-	allowedDuration := config.computeTargetDuration(fixedDuration) - fixedDuration
+	allowedDuration := s.computeTargetDuration(fixedDuration, config) - fixedDuration
 	variableDuration := max(duration-fixedDuration, allowedDuration/maxExtrapolation)
 	estimate := int(time.Duration(cost) * allowedDuration / variableDuration)
+	// A leader can delay its certificate. So the growth must be bounded even if the whole prepare phase is variable.
+	prepareDuration := max(duration-commitDuration, time.Millisecond)
+	maxGrowth := allowedDuration * 3 / 2
+	estimate = min(estimate, cost+int(time.Duration(cost)*maxGrowth/prepareDuration))
 	s.extraCost += (estimate - s.extraCost) / limitDivisor
 	return isFull
 }

@@ -30,7 +30,7 @@ func (m committeeModel) certifyBatches(sizer *batchSizer, backlogCost int) (mean
 		cost := min(backlogCost, sizer.getLimit(0))
 		commitDuration := drawDuration(m.fixedDuration * 2 / 5)
 		duration := drawDuration(m.fixedDuration*3/5) + time.Duration(cost)*m.durationPerCost + commitDuration
-		sizer.recordBatch(cost, duration, estimateFixedDuration(duration, commitDuration), &Config{RoundTimeout: roundTimeout})
+		sizer.recordBatch(cost, duration, commitDuration, &Config{RoundTimeout: roundTimeout})
 		totalCost += cost
 		totalDuration += duration
 		longest = max(longest, duration)
@@ -77,6 +77,42 @@ func TestLimitShrinksOnlyTheBatchesThatTheirSizeDelays(t *testing.T) {
 			require.Less(t, longest, test.maxDuration)
 			require.Greater(t, sizer.getLimit(0), test.minCost)
 		})
+	}
+}
+
+func TestBareQuorumShrinksOnlyTheBatchesThatTheirSizeDelays(t *testing.T) {
+	for name, test := range map[string]struct {
+		model       committeeModel
+		maxDuration time.Duration
+		minCost     int
+	}{
+		"late member": {committeeModel{700 * time.Millisecond, 10 * time.Microsecond, nil}, time.Second, 10_000},
+		"slow member": {committeeModel{50 * time.Millisecond, 200 * time.Microsecond, nil}, 750 * time.Millisecond, MinBatchCost},
+	} {
+		t.Run(name, func(t *testing.T) {
+			sizer := batchSizer{isBareQuorum: true, extraCost: 20_000}
+			test.model.certifyBatches(&sizer, largeBacklog)
+
+			_, longest, _ := test.model.certifyBatches(&sizer, largeBacklog)
+
+			require.Less(t, longest, test.maxDuration)
+			require.Greater(t, sizer.getLimit(0), test.minCost)
+		})
+	}
+}
+
+func TestDelayedCertificatesAddABoundedTimeToTheNextLeadersBatch(t *testing.T) {
+	const durationPerCost = 20 * time.Microsecond
+	for prepareDuration := 100 * time.Millisecond; prepareDuration <= 3*roundTimeout; prepareDuration += 100 * time.Millisecond {
+		for commitDuration := time.Duration(0); commitDuration <= 3*roundTimeout; commitDuration += 50 * time.Millisecond {
+			var sizer batchSizer
+			for range 50 {
+				sizer.recordBatch(int(prepareDuration/durationPerCost), prepareDuration+commitDuration, commitDuration, &Config{RoundTimeout: roundTimeout})
+			}
+
+			nextDuration := time.Duration(sizer.getLimit(0)-MinBatchCost) * durationPerCost
+			require.LessOrEqual(t, nextDuration, prepareDuration+roundTimeout*3/2, "prepare phase %s, commit phase %s", prepareDuration, commitDuration)
+		}
 	}
 }
 

@@ -7,6 +7,8 @@ type leaderSpeed struct {
 	// typicalDuration and typicalCost average the batches of other leaders.
 	typicalDuration time.Duration
 	typicalCost     int
+	// predecessorDuration is that of the latest such batch, up to the target duration. It follows a rise in load at once.
+	predecessorDuration time.Duration
 	// ownBatchCount counts the own batches since the latest leader change.
 	ownBatchCount int
 	// excessDuration sums what those took beyond their tolerated durations. Faster batches lower it, down to 0.
@@ -16,10 +18,11 @@ type leaderSpeed struct {
 func (s *leaderSpeed) startTerm() { s.ownBatchCount, s.excessDuration = 0, 0 }
 
 // recordOtherBatch follows a slowdown of the whole committee within a few short terms.
-func (s *leaderSpeed) recordOtherBatch(cost int, duration time.Duration) {
+func (s *leaderSpeed) recordOtherBatch(cost int, duration, targetDuration time.Duration) {
 	const smoothingFactor = 8
 	s.typicalDuration += (duration - s.typicalDuration) / smoothingFactor
 	s.typicalCost += (cost - s.typicalCost) / smoothingFactor
+	s.predecessorDuration = min(duration, targetDuration)
 }
 
 // estimateDuration returns how long another leader would take for a batch of cost. At a constant load, a slow leader's
@@ -38,6 +41,9 @@ func (s *leaderSpeed) recordOwnBatch(duration, expectedDuration time.Duration) (
 		return false
 	}
 	toleratedDuration := expectedDuration * 3 / 2
+	if duration <= s.predecessorDuration*3/2 {
+		duration = min(duration, toleratedDuration) // A handover would gain nothing.
+	}
 	s.excessDuration = max(s.excessDuration+duration-toleratedDuration, 0)
 	return s.excessDuration > toleratedDuration
 }

@@ -97,12 +97,12 @@ func (p *Policy) GetCostLimit(round protocol.Round) int { return p.sizer.getLimi
 
 // GetTargetDuration returns how long a batch at the cost limit should typically take.
 func (p *Policy) GetTargetDuration() time.Duration {
-	return p.config.computeTargetDuration(p.sizer.typicalFixedDuration)
+	return p.sizer.computeTargetDuration(p.sizer.typicalFixedDuration, &p.config)
 }
 
 // GetUnloadedTargetDuration is GetTargetDuration without the growth that slow members cause.
 func (p *Policy) GetUnloadedTargetDuration() time.Duration {
-	return p.config.computeTargetDuration(min(p.sizer.typicalFixedDuration, expectedRoundTrips*p.sizer.roundTrip))
+	return p.sizer.computeTargetDuration(min(p.sizer.typicalFixedDuration, expectedRoundTrips*p.sizer.roundTrip), &p.config)
 }
 
 // FindProposalTime returns when the proposal of round 0 is due, or a time after now at which to ask again.
@@ -127,6 +127,8 @@ type AppliedBatch struct {
 	Certificate   *protocol.Certificate
 	Counts        engine.BodyCounts
 	IsOwnProposal bool
+	// HasSpareVoters reports that the active members reach the durability margin.
+	HasSpareVoters bool
 	// CommitDuration is the time from the batch's lock to its certificate, or 0 if the node has seen no lock.
 	CommitDuration time.Duration
 	// Lag is the certified time from the batch to the highest known certificate.
@@ -146,13 +148,13 @@ func (p *Policy) RecordBatch(now time.Time, batch AppliedBatch) (totalDuration t
 	totalDuration = min(max(duration, now.Sub(batch.Certificate.Header.Timestamp.Time())), now.Sub(p.applyTime), timeout)
 	p.applyTime, p.sizer.roundTrip = now, batch.RoundTrip
 	p.lastDuration = totalDuration
-	fixedDuration := estimateFixedDuration(totalDuration, batch.CommitDuration)
-	p.wasFull = p.sizer.recordBatch(cost, totalDuration, fixedDuration, &p.config)
+	p.sizer.isBareQuorum = !batch.HasSpareVoters
+	p.wasFull = p.sizer.recordBatch(cost, totalDuration, batch.CommitDuration, &p.config)
 	if p.wasFull || batch.Lag > timeout/2 {
 		p.progressTime = now
 	}
 	if !batch.IsOwnProposal {
-		p.speed.recordOtherBatch(cost, totalDuration)
+		p.speed.recordOtherBatch(cost, totalDuration, p.GetTargetDuration())
 		return totalDuration, false
 	}
 	minDuration := max(NominalInterval, p.config.BatchInterval, expectedRoundTrips*batch.RoundTrip)
