@@ -52,10 +52,17 @@ func (p *Pool) Sweep(maxCount int, progressTime time.Time, censorshipTimeout tim
 			if isOverdue && !p.config.IsChainConfirmedBlocked(waiting.Operation.Chain) {
 				overdue = append(overdue, waiting)
 			}
-		case (isOverdue || waiting.isExcess) && p.isBackpressured(waiting.Operation), order.mustWait(waiting):
-			// The leader drops or defers it until the backlog shrinks. A later sweep then forwards it as lost.
+		case (isOverdue || waiting.isExcess) && p.isBackpressured(waiting.Operation):
+			// The leader drops it until the backlog shrinks. A later sweep then forwards it as lost.
 			p.blockedCount++
 			waiting.backpressureTime = now
+		case order.mustWait(waiting):
+			// The leader defers it, which is no censorship. Only a leader that has it ends that wait.
+			p.blockedCount++
+			waiting.backpressureTime = now
+			if isOverdue {
+				overdue = append(overdue, waiting)
+			}
 		case isOverdue:
 			overdue = append(overdue, waiting)
 		}

@@ -37,7 +37,8 @@ type Pool struct {
 	blockedCount int
 
 	proposer protocol.PublicKey
-	// servedTime is the latest checkTime of an entry that a batch has executed.
+	// servedTime is the earliest checkTime among the executed entries of one batch, and never falls. The latest would
+	// overstate the leader's progress, because it takes a resubmitted operation in the order of its first copy.
 	servedTime time.Time
 	overload   overloadController
 }
@@ -168,6 +169,7 @@ func (p *Pool) ResolveBatch(header *protocol.Header, outcomes iter.Seq2[*engine.
 		return false
 	}
 	verified, clientCount, clientDelay := p.listVerified(), 0, time.Duration(0)
+	var earliestTime time.Time
 	for request, outcome := range outcomes {
 		executed := cmp.Or(p.verified[request.Digest], p.unverified[request.Digest])
 		switch {
@@ -181,9 +183,12 @@ func (p *Pool) ResolveBatch(header *protocol.Header, outcomes iter.Seq2[*engine.
 		if executed.source == p.clients {
 			clientCount, clientDelay = clientCount+1, clientDelay+now.Sub(executed.arrivalTime)
 		}
-		if executed.checkTime.After(p.servedTime) {
-			p.servedTime = executed.checkTime
+		if !executed.checkTime.IsZero() && (earliestTime.IsZero() || executed.checkTime.Before(earliestTime)) {
+			earliestTime = executed.checkTime
 		}
+	}
+	if earliestTime.After(p.servedTime) {
+		p.servedTime = earliestTime
 	}
 	p.overload.recordBatch(now, clientCount, clientDelay/time.Duration(max(clientCount, 1)), p.count > p.blockedCount)
 	return len(verified) > 0 && verified[0].isFinished

@@ -106,3 +106,18 @@ func TestPaymentThatWaitsForItsRelayIsNotCensored(t *testing.T) {
 	clear(ledger.unforwarded)
 	require.NotZero(t, sweepAfterTimeout())
 }
+
+func TestPaymentThatWaitsForItsRelayIsForwardedAgain(t *testing.T) {
+	pool, ledger := newRelayPool(t)
+	ledger.unforwarded[2] = true
+	pool.addRelayTransfer(t, 2, false)
+	pool.proposer = protocoltest.NewSigner("leader").PublicKey()
+	forwardedCount := 0
+	pool.config.Forward = func(_ protocol.PublicKey, operations []*protocol.Operation) { forwardedCount += len(operations) }
+	now := protocoltest.GenesisTime.Time().Add(time.Minute)
+	pool.config.Now = func() time.Time { return now }
+
+	require.Zero(t, pool.Sweep(100, now, 3*time.Second))
+
+	require.Equal(t, 1, forwardedCount, "a leader that has lost it would never drain the relay's payments via itself")
+}
