@@ -74,6 +74,7 @@ func (r *Replica) reportInvalidMessage(from protocol.PublicKey, err error) {
 func (r *Replica) HandleUnreachable(key protocol.PublicKey) {
 	r.postTask(func() {
 		r.machine.HandleUnreachable(r.config.Loop.Now(), key)
+		r.config.RestoreBudget.GetFlowController().RecordUnreachable(key)
 		r.engine.HandleUnreachable(key)
 		r.fetcher.AbandonSource(key, r.config.Loop.Now())
 	})

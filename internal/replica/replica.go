@@ -135,6 +135,7 @@ func (r *Replica) runMaintenance() {
 		r.stopPartition(err)
 		return
 	}
+	r.config.RestoreBudget.GetFlowController().RecordTick(r.config.Loop.Now(), r.options.MaintenanceInterval)
 	r.acceptOutgoingEpoch()
 	r.pollEpochs()
 	r.recovery.setMismatch(r.Status().Delivery.Mismatch)

@@ -53,6 +53,7 @@ type FlowController struct {
 	demotedUntil    map[protocol.PublicKey]time.Time
 	// retainedSamples is samples without expiry, so that the only source in use is still compared with the others.
 	retainedSamples map[protocol.PublicKey]responseSample
+	stalls          stallMeter
 }
 
 // responseSample describes the latest response of a source.
@@ -76,6 +77,19 @@ func NewFlowController(countBulkBytes func(protocol.PublicKey) uint64) *FlowCont
 	}
 }
 
+// RecordTick must be called at the given interval, if f is to recognize the node's own stalls. It also expires old response times.
+func (f *FlowController) RecordTick(now time.Time, interval time.Duration) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.stalls.recordActivity(now)
+	f.stalls.maxGap = 2 * interval
+	f.deleteExpiredSamples(now)
+}
+
+func (f *FlowController) deleteExpiredSamples(now time.Time) {
+	maps.DeleteFunc(f.samples, func(_ protocol.PublicKey, sample responseSample) bool { return sample.isExpired(now) })
+}
+
 // Transfer is one request whose response is awaited.
 type Transfer struct {
 	Source    protocol.PublicKey
@@ -84,22 +98,36 @@ type Transfer struct {
 	checkTime time.Time
 	// startBytes and checkBytes are the source's count of bulk bytes at StartTime and checkTime.
 	startBytes, checkBytes uint64
+	// startStallDuration is the node's total stall at StartTime.
+	startStallDuration time.Duration
+	// wasExtendedForStall bounds the wait of a node that keeps stalling.
+	wasExtendedForStall bool
 }
 
 // StartTransfer returns the Transfer of a request that is sent to source at now.
 func (f *FlowController) StartTransfer(source protocol.PublicKey, now time.Time) Transfer {
 	receivedBytes := f.countBulkBytes(source)
-	return Transfer{Source: source, StartTime: now, checkTime: now, startBytes: receivedBytes, checkBytes: receivedBytes}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return Transfer{
+		Source: source, StartTime: now, checkTime: now, startBytes: receivedBytes, checkBytes: receivedBytes,
+		startStallDuration: f.stalls.recordActivity(now),
+	}
 }
 
 // CheckProgress reports whether to wait another timeout for transfer: since the last check, its
 // source has sent data at a rate that is not slow. The data is not verified yet, so the wait is bounded.
+// A stall of this node extends the wait once, because the response may still be in its socket.
 func (f *FlowController) CheckProgress(transfer *Transfer, now time.Time) bool {
 	receivedBytes := f.countBulkBytes(transfer.Source)
 	bytesPerSecond := computeRate(int(receivedBytes-transfer.checkBytes), now.Sub(transfer.checkTime))
 	transfer.checkTime, transfer.checkBytes = now, receivedBytes
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	if !transfer.wasExtendedForStall && f.stalls.isMostlyStall(transfer.StartTime, now, transfer.startStallDuration) {
+		transfer.wasExtendedForStall = true
+		return true
+	}
 	return bytesPerSecond >= max(minProgressBytesPerSecond, f.findBestRate(now)/slowRateDivisor) &&
 		receivedBytes-transfer.startBytes <= MaxMessageBytes && now.Sub(transfer.StartTime) < maxTransferDuration
 }
@@ -116,17 +144,29 @@ func computeRate(byteCount int, duration time.Duration) float64 {
 	return float64(byteCount) / max(duration, time.Millisecond).Seconds()
 }
 
-// RecordResponse records a response that arrived at arrivalTime and had verifiedBytes of valid data.
-func (f *FlowController) RecordResponse(transfer *Transfer, arrivalTime time.Time, verifiedBytes int) {
+// RecordResponse records a response that arrived at arrivalTime and had verifiedBytes of valid data. It returns
+// false, and records nothing, if the node's own stall was most of the wait. The caller must then not use that duration either.
+func (f *FlowController) RecordResponse(transfer *Transfer, arrivalTime time.Time, verifiedBytes int) (isMeasured bool) {
 	duration := max(arrivalTime.Sub(transfer.StartTime), time.Millisecond)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	if f.stalls.isMostlyStall(transfer.StartTime, arrivalTime, transfer.startStallDuration) {
+		return false
+	}
 	if f.minResponseTime == 0 || duration < f.minResponseTime {
 		f.minResponseTime = duration
 	}
-	maps.DeleteFunc(f.samples, func(_ protocol.PublicKey, sample responseSample) bool { return sample.isExpired(arrivalTime) })
+	f.deleteExpiredSamples(arrivalTime)
 	f.samples[transfer.Source] = responseSample{arrivalTime, duration, computeRate(verifiedBytes, duration)}
 	f.retainedSamples[transfer.Source] = f.samples[transfer.Source]
+	return true
+}
+
+// RecordUnreachable removes source, which has refused a connection, from ComputeTimeout until its next response.
+func (f *FlowController) RecordUnreachable(source protocol.PublicKey) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	delete(f.samples, source)
 }
 
 // ForgetSource removes source, which has failed a request, from GetRate and LimitTimeout until its next response.

@@ -281,8 +281,9 @@ func (f *Fetcher) FinishResponse(transfer *peer.Transfer, outcome Outcome, now t
 		f.AbandonSource(transfer.Source, now)
 		return
 	}
-	f.config.Flow.RecordResponse(transfer, arrivalTime, verifiedBytes)
-	f.requestBytes = max(f.config.Flow.ResizeRequest(f.requestBytes, verifiedBytes, arrivalTime.Sub(transfer.StartTime)), minFetchBytes)
+	if f.config.Flow.RecordResponse(transfer, arrivalTime, verifiedBytes) {
+		f.requestBytes = max(f.config.Flow.ResizeRequest(f.requestBytes, verifiedBytes, arrivalTime.Sub(transfer.StartTime)), minFetchBytes)
+	}
 	f.RecordProgress()
 	if outcome.IsFarBehind || arrivalTime.Sub(transfer.StartTime) > maxKeptResponseTime {
 		f.source = protocol.PublicKey{} // A long or slow download chooses its source for each request.

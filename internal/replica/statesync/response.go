@@ -61,8 +61,9 @@ func (s *Service) handleChunkResponse(from protocol.PublicKey, response *chunkRe
 		}
 	}, func() {
 		peer.ReleasePayload(payload)
-		flow.RecordResponse(&request.transfer, arrivalTime, result.storedBytes)
-		flow.ResizeWindow(request.pendingBytes, result.storedBytes, arrivalTime.Sub(request.transfer.StartTime))
+		if flow.RecordResponse(&request.transfer, arrivalTime, result.storedBytes) {
+			flow.ResizeWindow(request.pendingBytes, result.storedBytes, arrivalTime.Sub(request.transfer.StartTime))
+		}
 		releaseSlot()
 		if result.err != nil || !d.isActive() {
 			d.finishFetch(result.err)
