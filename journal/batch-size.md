@@ -37,5 +37,6 @@ The tests of a bare quorum, of slow links and of distant committees pass unchang
 ## Limits
 
 - Beyond a fixed part of 250 ms, the variable part stays at one round timeout. The margin wait is in the commit phase and can depend on the size, and
-  a Byzantine leader can delay a certificate, so an unbounded ratio would let either inflate batches. With a fixed part of 700 ms a full batch now takes 1.2 s, where a bare quorum's took 0.8 s (calculated).
+  a Byzantine leader can delay a certificate, so an unbounded ratio would let either inflate batches. With a fixed part of 700 ms a full batch now takes 1.2 s, or 0.95 s in a bare quorum (calculated).
+  [The review](voting-path-review.md) added that case, and a bound on the growth.
 - A delay that hits only the prepare phase counts as variable, even if the size does not cause it.

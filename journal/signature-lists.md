@@ -25,6 +25,7 @@ So the share was the benchmark's, and the groups were the product's.
 | **The leader lists key, digest and signature when it has selected the batch** | 64 more, of 379; 128 without halves | Chosen. The list is complete, independent of the body's format, and only a hint. |
 
 The lists replace the prediction. Without a list, as beside nodes of 0e0bb7a, a voter checks its whole share after the execution.
+The leader [signs its lists](voting-path-review.md) since the measurements below.
 
 ## Results
 

@@ -27,7 +27,7 @@ The two tests `TestBacklogShrinks...` ran for 20 seeds, with this and the [batch
 | After | 1 | 807 |
 
 In that schedule the test measured a capacity of 743, where the earlier code had 611 and 660, and offered 79% of it. The backlog fell for 16 windows and then rose by 2% in one.
-Its cause was not traced. Earlier code failed [0 to 3 of 300](leaders-that-slow-each-other.md).
+[The review](voting-path-review.md#the-backlog-test) traced it, and restored the comparison with the predecessor. Earlier code failed [0 to 3 of 300](leaders-that-slow-each-other.md).
 
 ## A bare quorum
 
