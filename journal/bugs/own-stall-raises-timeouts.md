@@ -20,6 +20,6 @@ Time from the resume until the validator is ready, **measured** on real processe
 | Before | 21 | 7 | 11 | 64, 65 and 70 s |
 | After | 17 | 8 | 9 | None |
 
-These counts alone would not show the fix. `TestOwnPauseDoesNotLengthenTheWaitForSources` does, in virtual time: a pause of 3 s raised the timeout from 2 s to 12 s before.
+Three runs with protocol version 4 took 14 to 15 s after the fix. These counts alone would not show the fix. `TestOwnPauseDoesNotLengthenTheWaitForSources` does, in virtual time: a pause of 3 s raised the timeout from 2 s to 12 s before.
 
 A joiner still waits for ten timeouts of 1 s before it leaves a pivot whose sources all refuse connections, because they may be restarting.
