@@ -43,3 +43,23 @@ payroll through a relay with 64 subscribers at 133,000 messages per batch (estim
 - A leader that stays inside the watch's excuses slows delivery until its term ends. So does one that starves a relay with subscribers while any stream has a backlog.
 - After a long outage the backlog leaves no room until it has drained, and a relay with a subscriber in that partition waits for as long.
 - Once a stream is full, payers in other partitions can still fill a relay's inbox with payments for it. At 10,000 the relay is congested for everybody.
+
+## The simulator
+
+The simulator then ran the engine, with an audit that has its own model of streams, inboxes and records. All figures are measured.
+
+| Run | Result |
+|---|---|
+| 4,400 random seeds | One failed: [a damaged inbox page stopped the partition](bugs/damaged-inbox-page-stopped-the-partition.md). |
+| 3,000 further seeds after that fix, with corrupted savepoint files added | All passed: 366,068 batches, 566,617 parked messages, 2,861 forged proposals, 1,186 wipes and 658 mass wipes. A seed takes 0.3 s of CPU. |
+| 180 seeds each with dense stream faults, with a forging leader, and with validators of several nodes | All passed. |
+| Ten deliberate bugs | Eight failed a test at once. A range without evidence and an arrival that passes a parked message survived the six seeds that CI runs, because a forging leader is deposed after one attempt, and an honest one rarely leaves a queue. Each forgery now has its own test, and all ten fail. |
+
+The checker had one false alarm of its own. It believes no certificate that a Byzantine leader sends, so it took the inboxes as empty too early.
+
+### Open: a backlog that shrinks slowly behind forwarded proposals
+
+`TestBacklogShrinksOnceAFaultEnds` requires a smaller backlog in every 5 s at 79% of the measured capacity. Of 24 new seeds, 1 fails at 0e0bb7a, 1 on
+version 3 today, and 4 on version 4. In those the backlog stays level or grows by up to 3% in one window. One seed of ten also kept 79.98% of the capacity
+under overload, where 80% is required. Each failing seed of version 4 sends its proposals through forwarding voters, and passes with `SendTimePerKilobyte` 0.
+So the streams are probably not the cause, but why forwarding loses capacity under a backlog is not known.
