@@ -65,7 +65,7 @@ func newExecutor(e *Engine, callbacks engine.ExecutorConfig, loaded *durable.Sta
 // startPartition ends the replay with opened, which is at the pivot.
 func (x *Executor) startPartition(opened *partition.Partition) {
 	x.restorer = nil
-	x.chainState.setPartition(opened)
+	x.setPartition(opened)
 	x.rebuiltCount = x.countUndelivered()
 }
 
@@ -87,13 +87,13 @@ func (x *Executor) Commit(executed engine.Execution, certificate *protocol.Certi
 		return x.failure
 	}
 	e := executed.(*execution)
-	x.batchExecutor.executeRepairedChains(e, nil)
+	x.executeRepairedChains(e, nil)
 	isSavepoint := x.network.IsSavepoint(&certificate.Header, x.partition.Header().Timestamp)
-	if err := x.chainState.commitBatch(e.result, certificate, x.saver); err != nil {
+	if err := x.commitBatch(e.result, certificate, x.saver); err != nil {
 		return err
 	}
-	x.batchExecutor.spare = e.result
-	x.saver.recordBatch(e.batch, isSavepoint)
+	x.spare = e.result
+	x.recordBatch(e.batch, isSavepoint)
 	x.repairer.recordBatch(&engine.Batch{Certificate: certificate, Body: e.Body()}, isSavepoint)
 	return nil
 }
@@ -102,7 +102,7 @@ func (x *Executor) Commit(executed engine.Execution, certificate *protocol.Certi
 func (x *Executor) Status() engine.Status {
 	status := engine.Status{
 		ChainCount: x.certificate.Header.ManifestRoot.Count, RebuiltOutboxMessages: x.rebuiltCount,
-		QueuedSaves: len(x.saver.queue), SaveBacklogBytes: x.saver.countBacklogBytes(), SavepointHeight: x.saver.durable.Header.Height,
+		QueuedSaves: len(x.queue), SaveBacklogBytes: x.countBacklogBytes(), SavepointHeight: x.durable.Header.Height,
 	}
 	if !x.IsReplaying() {
 		status.ChainCount, status.OutboxMessages = uint64(x.partition.CountChains()), x.countUndelivered()
@@ -129,7 +129,7 @@ func (x *Executor) countUndelivered() (total uint64) {
 // Close implements engine.Executor.
 func (x *Executor) Close() {
 	x.isClosed = true
-	x.saver.isMergeCanceled.Store(true)
+	x.isMergeCanceled.Store(true)
 }
 
 // CollectGarbage implements engine.Saver.

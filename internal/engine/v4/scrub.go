@@ -76,11 +76,12 @@ func (s *scrubber) postRepair(repair func()) {
 func (s *scrubber) scrubPiece(lease *savepoint.Lease, index int) error {
 	chains := lease.Outline.Pieces[index].Chains
 	damaged, err := lease.ScrubPiece(index)
-	if errors.Is(err, storage.ErrCorrupt) {
+	switch {
+	case errors.Is(err, storage.ErrCorrupt):
 		s.postRepair(func() { s.saveAgain(slices.Collect(s.state.partition.Manifest().IterateRange(chains)), err) })
-	} else if err != nil {
+	case err != nil:
 		return err
-	} else if len(damaged) > 0 {
+	case len(damaged) > 0:
 		s.postRepair(func() { s.saveAgain(damaged, storage.ErrCorrupt) })
 	}
 	if err := s.waitForRead(int(lease.Outline.Pieces[index].Root.Count) * typicalEntryBytes); err != nil {

@@ -28,8 +28,8 @@ func (x *Executor) StartStreams(callbacks engine.StreamConfig, tip *protocol.Cer
 		GetBatchLimit: callbacks.GetBatchLimit, Send: x.engine.sendStreamMessage,
 		Logger: config.Logger, Rand: config.Rand, RetryInterval: config.Options.StreamRetryInterval,
 	}, tip)
-	x.batchExecutor.streams = &streams{service, x.chainState}
-	return x.batchExecutor.streams
+	x.streams = &streams{service, x.chainState}
+	return x.streams
 }
 
 // HandleMessage keeps the readers outside the loop away while a payload can fill a gap.
