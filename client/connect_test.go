@@ -94,7 +94,7 @@ func (n *slowOpeningNode) SubmitStream(ctx context.Context, stream *connect.Bidi
 }
 
 // This test is expected to fail: it passes while the bug shows. Slow nodes look like distant ones, so a session
-// connects to each of its candidates, also if they are slow from overload. See journal/bug-many-clients-stall-after-a-heal.md.
+// connects to each of its candidates, also if they are slow from overload. See journal/bugs/many-clients-stall-after-a-heal.md.
 func TestKnownBugSlowSessionOpeningMultipliesTheHandshakes(t *testing.T) {
 	node := &slowOpeningNode{allArrived: make(chan struct{})}
 	config := newScriptedConfig(t, node)

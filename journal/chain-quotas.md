@@ -15,4 +15,4 @@ chains, and declined 10,000-leg transfers logged 20 MB/s. The options below were
 | The burst before those refunds arrive | A certified rule on the outbox size, which replay by chain does not reproduce because it applies acks first | Leaders and admission defer transfers with several legs to new recipients while 10,000 messages are pending. In the test, one such payroll executes instead of all four (measured). |
 | Subscribers | A list of refused chains, which is unbounded | A list of at most 64 approved chains. Relays require it by default, because their events copy other people's payments. |
 
-Transfers that move money are not metered. Operations of at most 2 KiB are [from protocol version 3](bug-small-operations-are-not-metered.md).
+Transfers that move money are not metered. Operations of at most 2 KiB are [from protocol version 3](bugs/small-operations-are-not-metered.md).

@@ -18,4 +18,4 @@ commands check it and the certified rules do not.
 Key flags are therefore parsed when the command runs.
 
 **Remaining gap.** Owner keys need no proof, because customers create them with their own software. An unprefixed private key
-given as an owner is refused if the keyring has it or the command [knows its public key](bug-private-key-accepted-as-owner.md), and otherwise in 15 of 16 cases.
+given as an owner is refused if the keyring has it or the command [knows its public key](bugs/private-key-accepted-as-owner.md), and otherwise in 15 of 16 cases.

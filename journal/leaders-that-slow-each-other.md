@@ -46,4 +46,4 @@ suspends split checks for 3 s once a lock has waited a tenth of the round timeou
 
 In the remaining failure, both terms ended within 0.2 s of each other, and both leaders named the same member. The slot ended 0.5 s later, so each partition paid for two or three handovers in a second.
 
-That is [fixed since](bug-leaders-name-one-successor.md).
+That is [fixed since](bugs/leaders-name-one-successor.md).

@@ -39,7 +39,7 @@ The client history of run 2, by 30 s periods. Submissions that had no result whe
 The first minute's load already saturates the cores, which leaves nothing for a backlog.
 
 One cost of the product adds to this. The archive spent 16.5% of its samples in API calls, mostly searching blocks, and 9.8% in its event loops.
-Those shares exclude the race runtime, which has no call stacks. Replay has since been given [priority over searches](bug-searches-starve-an-archives-replay.md).
+Those shares exclude the race runtime, which has no call stacks. Replay has since been given [priority over searches](bugs/searches-starve-an-archives-replay.md).
 
 ## A repeat ended as `sent` with `outcome_unknown`
 

@@ -20,5 +20,5 @@ Two of these could be narrowed, at a price that users would notice more:
 
 The cut check of version 4 prevents none of these losses. It keeps them from changing the supply.
 
-Earlier entries have the details: [machine images](bug-machine-images-continue-silently.md), [a partition that stays up](bug-intact-partition-spends-a-lost-credit.md),
-[the locked batch](bug-resume-discards-lock-of-waiting-partition.md), [the unreadable committee change](bug-unreadable-committee-change-hides-rollback.md).
+Earlier entries have the details: [machine images](bugs/machine-images-continue-silently.md), [a partition that stays up](bugs/intact-partition-spends-a-lost-credit.md),
+[the locked batch](bugs/resume-discards-lock-of-waiting-partition.md), [the unreadable committee change](bugs/unreadable-committee-change-hides-rollback.md).

@@ -12,10 +12,10 @@ as the old one, unless that required a bug. The follow-ups were written by the r
 | `mayRefuseChain` records restores explicitly | A savepoint that garbage collection had left alone counted as a restore, and the record outlived a wipe | Only a savepoint above the node's own counts, and the record belongs to the disk. |
 | `TestStoppedChainPinsTheLogOnlyWithoutAQuorum` has an archive, because the old test required a loss | It restarted every node | It restarts only the stopped ones. |
 | `TestRecoveryIDIsComparedWithAnUnappliedBatch` has a logged batch | The refusal for a node that has not answered | `TestNoResumeBatchIsSelectedWhileANodeHasNotAnsweredTheFence` |
-| `GetRecoveryLog` was exempt from the stopped-chain check of `test/answers` | It returned a stopped chain's blocks | [Fixed](bug-recovery-log-served-stopped-chains.md), and checked. |
-| `TestLateEndKeepsTheReservationOfTheNextJob` dropped the case of a node that misses the grant | The case failed: a late `end` released the next job's reservation | [Fixed](bug-late-end-releases-next-reservation.md), and the case is back. |
+| `GetRecoveryLog` was exempt from the stopped-chain check of `test/answers` | It returned a stopped chain's blocks | [Fixed](bugs/recovery-log-served-stopped-chains.md), and checked. |
+| `TestLateEndKeepsTheReservationOfTheNextJob` dropped the case of a node that misses the grant | The case failed: a late `end` released the next job's reservation | [Fixed](bugs/late-end-releases-next-reservation.md), and the case is back. |
 | `TestDoctorAndPruneUseTheCurrentCommittee` expects validators to prove the change | No test had the advice to use a current trust root | `TestUnprovenCommitteeIsAnErrorThatNamesTheTrustRoot`, without real processes |
-| `test/fuzz.sh` minimized for 1 s instead of 100 runs | Minimization counts towards a fuzzer's 5,000 runs, and could take half of them for one input. `FuzzEncodingIsCanonical` found 3 new inputs instead of 12 (measured once). | 100 runs again. The stall that caused the change was [a bug in the decoder](bug-damaged-segment-count-stalls-decoder.md). |
+| `test/fuzz.sh` minimized for 1 s instead of 100 runs | Minimization counts towards a fuzzer's 5,000 runs, and could take half of them for one input. `FuzzEncodingIsCanonical` found 3 new inputs instead of 12 (measured once). | 100 runs again. The stall that caused the change was [a bug in the decoder](bugs/damaged-segment-count-stalls-decoder.md). |
 
 ## Less strict, and kept
 

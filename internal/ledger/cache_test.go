@@ -159,7 +159,7 @@ func TestManifestCountsTowardTheCacheBudget(t *testing.T) {
 	require.Less(t, status.ResidentBytes+status.LoadedChains*slotOverheadBytes+chainCount*manifestBytesPerChain, cacheBytes*11/10)
 }
 
-// This test is expected to fail: it passes while the bug shows. See journal/bug-restore-exceeds-memory-limit.md.
+// This test is expected to fail: it passes while the bug shows. See journal/bugs/restore-exceeds-memory-limit.md.
 func TestKnownBugManifestStaysInMemoryBeyondTheCacheBudget(t *testing.T) {
 	const chainCount = 1000
 	n := newChannelNetwork(t, chainCount, chainCount*manifestBytesPerChain/10)

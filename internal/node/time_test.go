@@ -82,7 +82,7 @@ func TestSmallClockStepOfMembersOfAnEarlierReleaseIsFollowed(t *testing.T) {
 	}
 }
 
-// See journal/bug-mixed-restart-after-clock-step-halts.md.
+// See journal/bugs/mixed-restart-after-clock-step-halts.md.
 func TestKnownBugLargeClockStepOfAnEarlierReleaseLeavesNoTimeWithAQuorum(t *testing.T) {
 	const step = 90 * time.Second
 	committee := &protocoltest.NewCommittee(4, 1).Record

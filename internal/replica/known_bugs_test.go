@@ -48,7 +48,7 @@ func (c *testCluster) misleadObserver(observer *testNode) (forged protocol.Heade
 	return forged
 }
 
-// See journal/bug-quorum-starts-with-clocks-ahead.md.
+// See journal/bugs/quorum-starts-with-clocks-ahead.md.
 func TestKnownBugQuorumThatStartsWithClocksAheadStopsPayments(t *testing.T) {
 	var clockSkew time.Duration
 	c := launchCluster(t, func(config *Config) { config.Loop.(*eventloop.VirtualLoop).ClockSkew = clockSkew })
@@ -65,14 +65,14 @@ func TestKnownBugQuorumThatStartsWithClocksAheadStopsPayments(t *testing.T) {
 	require.ErrorIs(t, result.Err, ErrExpired, "the bug is fixed: require a payment once the clocks are correct")
 }
 
-// See journal/bug-forged-committee-change-is-served.md.
+// See journal/bugs/forged-committee-change-is-served.md.
 func TestKnownBugForgedCommitteeIsKeptWhileTheNodesFileListsIt(t *testing.T) {
 	misled := launchCluster(t, nil).addNodeWithForgedCommittee(true)
 
 	require.True(t, misled.Status().Serving, "the bug is fixed: require that the node returns to the real committee")
 }
 
-// See journal/bug-backdated-fork-survives-below-a-gap.md.
+// See journal/bugs/backdated-fork-survives-below-a-gap.md.
 func TestKnownBugArchiveServesABackdatedForkBelowBatchesThatNobodyHas(t *testing.T) {
 	c := launchCluster(t, func(config *Config) {
 		config.Archive = config.Signer.PublicKey() == observerSigner.PublicKey()
@@ -94,7 +94,7 @@ func TestKnownBugArchiveServesABackdatedForkBelowBatchesThatNobodyHas(t *testing
 	require.True(t, isServed, "the bug is fixed: require that the restored archive never serves the forged batch")
 }
 
-// See journal/bug-committee-change-hides-batches-below-a-gap.md.
+// See journal/bugs/committee-change-hides-batches-below-a-gap.md.
 func TestKnownBugRestoreAcrossACommitteeChangeWithholdsTheLastBatch(t *testing.T) {
 	holder, _, last := restoreAcrossReplacement(t, 0)
 
@@ -103,7 +103,7 @@ func TestKnownBugRestoreAcrossACommitteeChangeWithholdsTheLastBatch(t *testing.T
 	require.ErrorContains(t, err, "is unverified", "the bug is fixed: require the batch, which no other node has")
 }
 
-// See journal/bug-archive-follows-rolled-back-committee.md.
+// See journal/bugs/archive-follows-rolled-back-committee.md.
 func TestKnownBugArchiveMisledWithABackdatedPaymentStaysStopped(t *testing.T) {
 	c := launchCluster(t, func(config *Config) { config.Archive = config.Signer.PublicKey() == observerSigner.PublicKey() })
 	members := c.nodes

@@ -126,7 +126,7 @@ func TestReleasedBatchesAreNotMissingAfterARestart(t *testing.T) {
 	c.restartNodesAndPay(c.nodes[:1])
 }
 
-// This test is expected to fail: it passes while the bug shows. See journal/bug-stopped-chain-pins-log.md.
+// This test is expected to fail: it passes while the bug shows. See journal/bugs/stopped-chain-pins-log.md.
 func TestKnownBugBusyStoppedChainPinsTheLogUntilARestart(t *testing.T) {
 	c := launchCluster(t, func(config *Config) { config.PruneWithoutArchive = true })
 	c.loseChainSave(c.nodes[0])

@@ -8,7 +8,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
-// See journal/bug-validator-reserves-with-a-received-token.md.
+// See journal/bugs/validator-reserves-with-a-received-token.md.
 func TestKnownBugReceivedTokenOfAnEarlierReleaseOrAPlainClientAuthorizesAnyReservation(t *testing.T) {
 	victim, request := protocol.PublicKey{1}, []byte("reservation")
 	require.False(t, IsRequestAuthentic(DeriveBearerToken(SigningTokenPrefix+"secret"), "", victim, request))

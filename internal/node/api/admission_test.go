@@ -97,7 +97,7 @@ func TestRelayRefusesAPayrollWhoseEventsForAStoppedSubscriberWouldCongestIt(t *t
 	require.Equal(t, cairnv1.ErrorReason_ERROR_REASON_BACKPRESSURE, check.findRefusal(channelLimit, false).GetReason())
 }
 
-// Expected to fail: it passes while the bug shows. See journal/bug-one-payroll-blocks-relay.md.
+// Expected to fail: it passes while the bug shows. See journal/bugs/one-payroll-blocks-relay.md.
 func TestKnownBugFullPayrollPastAStoppedSubscriberBlocksTheRelayForAllPayers(t *testing.T) {
 	failure, _ := findRefusalBesideStalledEvents(protocol.MaxLegs)
 	require.Equal(t, cairnv1.ErrorReason_ERROR_REASON_BACKPRESSURE, failure.GetReason(), "the bug is fixed: require the admission")

@@ -202,7 +202,7 @@ func TestUnreadableSegmentEndsTheWaitOnlyIfEveryStoredEndIsKnown(t *testing.T) {
 	}
 }
 
-// See journal/bug-unreadable-segment-blocks-archive-start.md.
+// See journal/bugs/unreadable-segment-blocks-archive-start.md.
 func TestKnownBugUnreadableLastSegmentBlocksAnArchivesStart(t *testing.T) {
 	a := createRolledBackArchive(t, [2]protocol.BatchHeight{6, 6}, 7)
 	a.startOutage(0, historystore.FormatSegmentName(1, protocol.BatchRange{First: 7, Last: 7}))

@@ -9,7 +9,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
-// This test passes while its bug shows. See journal/bug-wipe-forgets-resume-statement.md.
+// This test passes while its bug shows. See journal/bugs/wipe-forgets-resume-statement.md.
 func TestKnownBugWipedMembersForgetAStatementThatHalfOfTheDataHoldersLack(t *testing.T) {
 	t.Parallel()
 	c, members, archive := launchClusterWithArchive(t)
@@ -38,7 +38,7 @@ func TestKnownBugWipedMembersForgetAStatementThatHalfOfTheDataHoldersLack(t *tes
 	}
 }
 
-// This test passes while its bug shows. See journal/bug-old-member-vouches-for-uneven-archive.md.
+// This test passes while its bug shows. See journal/bugs/old-member-vouches-for-uneven-archive.md.
 // TestRestoredMembersRefuseAnArchivesEndThatNoneHasRecorded is its control.
 func TestKnownBugFaultyMemberVouchesForAnArchivesEnd(t *testing.T) {
 	t.Parallel()

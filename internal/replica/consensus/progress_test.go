@@ -344,7 +344,7 @@ func TestRollbackIsRememberedAcrossRestarts(t *testing.T) {
 	}
 }
 
-// This limit of the guarantees is why a genesis needs four members. See journal/bug-rolled-back-founder-forks.md.
+// This limit of the guarantees is why a genesis needs four members. See journal/bugs/rolled-back-founder-forks.md.
 func TestSoleFounderCannotDetectAMachineImageWhileIsolated(t *testing.T) {
 	t.Parallel()
 	c := launchCluster(t, 1, 1, 1)

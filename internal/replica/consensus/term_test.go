@@ -162,7 +162,7 @@ func TestScheduleSpreadsPartitionsEvenly(t *testing.T) {
 	})
 }
 
-// This test is expected to fail: it passes while the bug shows. See journal/bug-colluders-outlast-an-operation.md.
+// This test is expected to fail: it passes while the bug shows. See journal/bugs/colluders-outlast-an-operation.md.
 func TestKnownBugColludersHoldTermsForLongerThanAnOperationLives(t *testing.T) {
 	t.Parallel()
 	const depositionTime = 6 * time.Second

@@ -11,7 +11,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
-// See journal/bug-new-trust-root-delays-delivery.md.
+// See journal/bugs/new-trust-root-delays-delivery.md.
 func TestKnownBugNewTrustRootDelaysPaymentsOfThePreviousEpoch(t *testing.T) {
 	for name, hasNewRoot := range map[string]bool{"new trust root": true, "control": false} {
 		t.Run(name, func(t *testing.T) {

@@ -273,7 +273,7 @@ func TestStalledEventsOfASlowStreamOfPaymentsAreExempt(t *testing.T) {
 }
 
 // The order of a sender holds for each channel. A relayed payment is one message to the relay and another from it.
-// Each route keeps its order. See journal/bug-relayed-payment-overtaken.md.
+// Each route keeps its order. See journal/bugs/relayed-payment-overtaken.md.
 func TestStoppedRelayDelaysOnlyItsOwnRouteAndEachRouteKeepsItsOrder(t *testing.T) {
 	c := newClusterWithDistinctLeaders(t)
 	payer, recipient, relay := c.source.addChains(1)[0], c.destination.addChains(1)[0], c.createRelay()

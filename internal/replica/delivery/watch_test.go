@@ -138,7 +138,7 @@ func TestLeaderThatDrainsALongBacklogInSlowBatchesIsNotSuspected(t *testing.T) {
 	require.Zero(t, c.source.countSuspecting()+c.destination.countSuspecting())
 }
 
-// This test is expected to fail: it passes while the bug shows. See journal/bug-trickling-leader-is-not-deposed.md.
+// This test is expected to fail: it passes while the bug shows. See journal/bugs/trickling-leader-is-not-deposed.md.
 func TestKnownBugLeaderThatPadsItsBatchesCanTrickleOnePartitionsMessages(t *testing.T) {
 	const legCount = 2000
 	c := newClusterWithDistinctLeaders(t)

@@ -41,7 +41,7 @@ func submitWithInvalidSignature(t *testing.T, amount int) error {
 }
 
 // Forwarding nodes and clients confirm a refusal with an unsigned copy, which must therefore get the same reason.
-// See journal/bug-quota-refusal-revealed-a-balance.md.
+// See journal/bugs/quota-refusal-revealed-a-balance.md.
 func TestKnownBugQuotaRefusalRevealsABalanceWithoutASignature(t *testing.T) {
 	require.ErrorIs(t, submitWithInvalidSignature(t, quotaLedgerBalance), ErrInvalidSignature)
 	require.ErrorIs(t, submitWithInvalidSignature(t, quotaLedgerBalance+1), engine.ErrQuotaExceeded,

@@ -190,7 +190,7 @@ func TestEarlierSnapshotOfACurrentStoreIsPreferredToASlowOne(t *testing.T) {
 	}
 }
 
-// It is expected to fail, and passes while the bug shows. See journal/bug-slow-store-hides-latest-batches.md.
+// It is expected to fail, and passes while the bug shows. See journal/bugs/slow-store-hides-latest-batches.md.
 func TestKnownBugStartWaitsForASlowStoreWithTheLatestBatches(t *testing.T) {
 	t.Parallel()
 	h, slowAddress := newTestHistory(t, 0, 6), "file://"+t.TempDir()
