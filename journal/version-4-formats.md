@@ -62,7 +62,7 @@ statements rely on the first, and P2 on the second. The rest is saved elsewhere.
 | 8 million chains with random 64-bit IDs, uniform payments | 298 | 1.99 |
 
 Version 3 receives 379 with votes (from the earlier review). **The cold case has no margin.** A certificate adds about 5 bytes per payment at 400 per batch,
-and years of history add about 8 to heights and sequences (both estimated). A history store could drop the parent hashes, which are derivable, and so save 64.
+and years of history add about 8 to heights and sequences (both estimated). I expected a history store to save 64 by dropping the parent hashes, but [a cold account's is not in the same segment](version-4-history.md).
 
 ## What stays shared
 
