@@ -133,11 +133,11 @@ The switch can be one more `Engine` in `versions` that wraps both, so that `Repl
 - It routes snapshot messages by their first byte, so version 4 must use other kinds than `statesync`.
 - It decides which version's pivot a joiner searches for. A node may learn of the switch only during the search, and its partition may not have switched yet.
 
-## What still depends on the types of versions 1 to 3
+## What depended on the types of versions 1 to 3
 
-These hold block, proof or storage formats that callers see. Each needs its version 4 form, and not only another implementation.
+This was the state before [the engine](version-4-engine.md) existed. These hold block, proof or storage formats that callers see. Each needs its version 4 form, and not only another implementation.
 
-| Package | Dependency | With a version 4 batch or chain today |
+| Package | Dependency | With a version 4 batch or chain then |
 |---|---|---|
 | `node/api` | `BlockBody` and `protocol.BlockProof`: `GetBlock`, `FindBlock`, `WatchChain`, decoded `StreamBatches`, receipts, `GetPayment`'s searches, and the proof of a chain whose latest block is no checkpoint | An error |
 | | `ChannelView`: `ListOutbox`, and `GetChannels` with a sender or a recipient. Credit tracing and the admission of relayed payments use the latter. | `INVALID_REQUEST` |

@@ -51,7 +51,7 @@ In one process without a transport, version 4 needed 4.3 and 4.7 CPU-seconds per
 That benchmark allocates every response, because only the transport recycles them. It does not show a gain, and the
 difference is not explained.
 
-Two further single runs of version 4 on that machine, while other work kept its load near 100:
+Two further single runs of version 4 on that machine, at a load average near 100:
 
 | Network | Rejoin | The joiner's CPU time; peak memory | Checks |
 |---|---|---|---|

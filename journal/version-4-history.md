@@ -70,8 +70,8 @@ counters, and must not do that for a message from before the switch.
 ## Offline commands
 
 `inspect`, `prune`, `drop`, the snapshot commands and `archive recover` needed no change of their own, once the engine could
-export its state and the cut could compare streams. All process tests of archives were run once on version 4. Two fail: they give a resume
-statement to one partition and expect it to vote alone, and version 4 first compares its streams with the others.
+export its state and the cut could compare streams. All process tests of archives were run once on version 4. Two failed, and were ported: they gave a resume
+statement to one partition and expected it to vote alone, and version 4 first compares its streams with the others.
 
 `archive verify` took 27 us of CPU time per payment, against 80 on version 3 (from the earlier measurement). It first kept its savepoint files in memory.
 In the scratch directory, its peak fell from 1.74 and 1.88 GB to 1.26 and 1.27 GB, for 3% more CPU time.
