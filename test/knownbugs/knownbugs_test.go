@@ -63,7 +63,7 @@ func TestEachKnownBugStillShows(t *testing.T) {
 					t.Skip("the bug did not show in this run")
 				}
 			}
-			t.Fatal("the bug no longer shows; after a fix, remove the script and its entry in README.md")
+			t.Fatal("the bug no longer shows; after a fix, remove the script and its entry in README.md or docs/known-issues.md")
 		})
 	}
 }

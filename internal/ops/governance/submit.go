@@ -21,7 +21,8 @@ const (
 // network or cost it a voter. A change cannot be undone without a quorum of next.
 func CheckSuccessor(ctx context.Context, network *client.Client, next *protocol.EpochRecord) error {
 	if maxVersion := network.LatestEpoch().GetMaxVersion(); next.ProtocolVersion > maxVersion {
-		return fmt.Errorf("protocol version %d is above %d, the highest that this build knows: upgrade every node and this tool first",
+		return fmt.Errorf("protocol version %d is above %d, the highest to which this build can change this network: "+
+			"upgrade every node and this tool first, to a release whose changelog has that change",
 			next.ProtocolVersion, maxVersion)
 	}
 	survey, err := netstatus.CollectSurvey(ctx, network, statusTimeout)
