@@ -171,6 +171,12 @@ func TestStoppedChainPinsTheLogAgainOnceItsQuorumIsSilent(t *testing.T) {
 func TestRestoreKeepsChainThatNoPeerServes(t *testing.T) {
 	c := launchCluster(t, func(config *Config) { config.PruneWithoutArchive = true })
 	c.loseChainSave(c.nodes...)
+	c.restoreEachNode()
+	c.restartAndPay()
+}
+
+// restoreEachNode makes one node after the other lag and restore from its peers. Its stopped chains stay stopped.
+func (c *testCluster) restoreEachNode() {
 	for index, n := range c.nodes {
 		n.loop.Stop()
 		c.RunFor(5 * time.Second)
@@ -189,5 +195,4 @@ func TestRestoreKeepsChainThatNoPeerServes(t *testing.T) {
 		c.waitUntil("ready node", func() bool { return n.Status().Phase == PhaseReady })
 		other.payOtherChains(5 * time.Second)
 	}
-	c.restartAndPay()
 }

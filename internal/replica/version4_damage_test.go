@@ -9,7 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/engine"
+	"github.com/corvane-pay/cairn/internal/lab/fault"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
 	"github.com/corvane-pay/cairn/internal/recovery"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
@@ -109,6 +111,33 @@ func TestVersion4StartsFromDamagedTablesWithItsPeers(t *testing.T) {
 
 	c.waitUntilSaved()
 	c.requireIntactStores()
+}
+
+// No savepoint has ever had the chain, so only the logs have it.
+func TestVersion4RestoreKeepsANewChainThatNoPeerServes(t *testing.T) {
+	const id protocol.ChainID = 1000
+	c := launchCluster(t, func(config *Config) { config.PruneWithoutArchive = true })
+	for _, n := range c.nodes {
+		n.failChainSaves(id, false)
+	}
+	opening := protocol.Operation{
+		ID: c.newTransfer(id, 0, 0).ID, Chain: id, Kind: protocol.OperationOpenChain,
+		Owner: ownerSigner.PublicKey(), ChainKind: protocol.ChainAccount,
+	}
+	opening.Signature = protocoltest.NewSigner("registrar-0").Sign(opening.ComputeDigest(c.committee.Network.ID))
+	require.NoError(t, c.nodes[0].submitOperation(&opening).Err)
+	for _, n := range c.nodes {
+		c.waitUntil("stopped chain", func() bool { return n.CheckChain(id) != nil })
+		n.faults.Set(fault.Settings{})
+	}
+	c.restoreEachNode()
+	c.restoreEachNode() // Each savepoint now has the leaf of the chain.
+
+	c.restartAndPay()
+
+	c.waitUntilSaved()
+	c.requireIntactStores()
+	require.Equal(t, opening.Owner, c.nodes[0].readChain(id).State().Owner)
 }
 
 // The leader and one follower accept any signature, and another is paused. So the vote of the repaired node decides.

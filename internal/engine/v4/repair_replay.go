@@ -28,7 +28,7 @@ type attempt struct {
 	baseRecords merkle.Ref
 	nextHeight  protocol.BatchHeight
 	err         error
-	// readErr is that of the first batch that was skipped. It matters only if the chain has a block there.
+	// readErr is that of the stored snapshot, or of the first batch that was skipped. It matters only if the replay fails.
 	readErr error
 }
 
@@ -67,7 +67,10 @@ func (s *replayStep) loadBase(a *attempt) (err error) {
 	base, store := a.fetched, s.state.store
 	if base == nil {
 		base, err = store.ReadStoredSnapshot(a.stored, a.chain)
-		if errors.Is(err, storage.ErrNotFound) {
+		if errors.Is(err, storage.ErrCorrupt) {
+			a.readErr = err // A restore stores only the leaf of a chain that no savepoint has had, and the log may have all of its blocks.
+		}
+		if a.readErr != nil || errors.Is(err, storage.ErrNotFound) {
 			base, err = &v4.Snapshot{Row: v4.Row{Chain: a.chain}}, nil
 		}
 		if err == nil {

@@ -176,12 +176,10 @@ func (r *restore) findLocalCopy(leaf manifest.Leaf) (savepoint.Unsaved, *v4.Snap
 		return unsaved, nil
 	}
 	stored, err := r.local.ReadStoredSnapshot(leaf.Chain)
-	if err != nil && !errors.Is(err, storage.ErrNotFound) {
-		return unsaved, nil
-	}
-	unsaved.ReplayFrom = r.localHeader.ReplayFrom
 	if earlier, isUnsaved := r.local.FindUnsaved(leaf.Chain); isUnsaved {
-		unsaved.ReplayFrom = earlier.ReplayFrom
+		unsaved.ReplayFrom = earlier.ReplayFrom // Even without a stored snapshot, the log may have all of its blocks.
+	} else if err == nil || errors.Is(err, storage.ErrNotFound) {
+		unsaved.ReplayFrom = r.localHeader.ReplayFrom
 	}
 	return unsaved, stored
 }
