@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/corvane-pay/cairn/internal/engine"
+	"github.com/corvane-pay/cairn/internal/engine/v4/rejoin"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/manifest"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
@@ -152,8 +153,7 @@ func (r *repairer) continueAttempt(a *attempt) {
 		a.err = state.enableChain(a.chain, a.repair)
 	}
 	if a.err == nil && r.saver.missing[a.chain] {
-		delete(r.saver.missing, a.chain)
-		r.saver.setStoredRecords(a.chain, a.baseRecords)
+		r.saver.setStoredRecords(a.chain, a.baseRecords, nil)
 	}
 	if a.err == nil && r.saver.omitted[a.chain] && state.partition.SaveRepaired(a.repair, r.saver) {
 		r.saver.handleOmissions()
@@ -193,15 +193,15 @@ func (r *repairer) startFetches() {
 		target := r.targets[id]
 		r.fetchQueue = r.fetchQueue[1:]
 		r.fetchCount++
-		r.state.engine.FetchChain(manifest.Leaf{Chain: id, Hash: target.hash}, func(snapshot *v4.Snapshot, err error) {
+		r.state.engine.FetchChain(manifest.Leaf{Chain: id, Hash: target.hash}, func(fetched *rejoin.FetchedChain, err error) {
 			r.fetchCount--
-			r.finishFetch(id, target, snapshot, err)
+			r.finishFetch(id, target, fetched, err)
 			r.state.config.Loop.Post(r.startFetches)
 		})
 	}
 }
 
-func (r *repairer) finishFetch(id protocol.ChainID, target fetchTarget, snapshot *v4.Snapshot, err error) {
+func (r *repairer) finishFetch(id protocol.ChainID, target fetchTarget, fetched *rejoin.FetchedChain, err error) {
 	if r.endIfRepaired(id) {
 		return
 	}
@@ -211,6 +211,6 @@ func (r *repairer) finishFetch(id protocol.ChainID, target fetchTarget, snapshot
 		return
 	}
 	r.saver.omitted[id] = true
-	r.saver.setStoredRecords(id, getRecordsRoot(snapshot))
-	r.queueAttempt(&attempt{chain: id, fetched: snapshot, nextHeight: target.replayFrom})
+	r.saver.setStoredRecords(id, getRecordsRoot(fetched.Snapshot), fetched.SurplusPages)
+	r.queueAttempt(&attempt{chain: id, fetched: fetched.Snapshot, nextHeight: target.replayFrom})
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
+	"github.com/corvane-pay/cairn/internal/storage"
 	"github.com/corvane-pay/cairn/internal/storage/savepoint"
 )
 
@@ -34,6 +35,8 @@ type saver struct {
 	stored storedRoots
 	// pendingRecords has, for each chain whose records wait for a write, the latest savepoint with them.
 	pendingRecords map[protocol.ChainID]*pendingSavepoint
+	// surplusPages has, for each chain that was fetched since its last save, its pages that its stored root does not refer to.
+	surplusPages map[durable.MapID][]storage.Key
 	// omitted holds the chains whose latest checkpoint neither the store nor a pending savepoint has.
 	omitted map[protocol.ChainID]bool
 	// missing holds the chains that were not loaded, and whose stored records are therefore unknown until their repair.
@@ -69,7 +72,7 @@ type pendingSavepoint struct {
 
 type pendingMap struct {
 	version merkle.Map
-	// leaf is that of the checkpoint to which a map of records belongs.
+	// leaf, for a map of records, is that of its chain's latest checkpoint, also if that was omitted.
 	leaf manifest.Leaf
 }
 
@@ -80,6 +83,7 @@ func newPendingSavepoint() *pendingSavepoint {
 func newSaver(state *chainState, loaded *durable.State) *saver {
 	s := &saver{state: state, current: newPendingSavepoint(), omitted: map[protocol.ChainID]bool{}}
 	s.pendingRecords = map[protocol.ChainID]*pendingSavepoint{}
+	s.surplusPages = map[durable.MapID][]storage.Key{}
 	s.setDurable(loaded.Certificate, loaded.Unsaved)
 	restored := loaded.Restorer.State()
 	s.stored = storedRoots{records: loaded.RecordRoots, inbox: restored.Inbox, refunds: restored.Refunds}
@@ -107,14 +111,18 @@ func (s *saver) SaveChain(snapshot *v4.Snapshot, hash v4.Hash, records merkle.Ma
 	}
 	s.current.changes.AddSnapshot(snapshot, hash)
 	delete(s.omitted, leaf.Chain)
-	if getRecordsRoot(snapshot) != s.stored.records[leaf.Chain] || s.hasPendingRecords(leaf.Chain) {
+	hasSurplusPages := len(s.surplusPages[durable.RecordsOf(leaf.Chain)]) > 0
+	if getRecordsRoot(snapshot) != s.stored.records[leaf.Chain] || s.hasPendingRecords(leaf.Chain) || hasSurplusPages {
 		s.current.maps[durable.RecordsOf(leaf.Chain)] = pendingMap{records, leaf}
 		s.pendingRecords[leaf.Chain] = s.current
 	}
 }
 
 // setStoredRecords reports that the store has the records of chain with root, and that no pending savepoint has any.
-func (s *saver) setStoredRecords(id protocol.ChainID, root merkle.Ref) {
+// The chain's next save makes surplusPages garbage, except those that it needs.
+func (s *saver) setStoredRecords(id protocol.ChainID, root merkle.Ref, surplusPages []storage.Key) {
+	delete(s.missing, id)
+	s.surplusPages[durable.RecordsOf(id)] = surplusPages
 	s.state.mutex.Lock()
 	defer s.state.mutex.Unlock()
 	s.stored.setRoot(durable.RecordsOf(id), root)
@@ -131,6 +139,9 @@ func (s *saver) findReplayStart(snapshot *v4.Snapshot) protocol.BatchHeight {
 // OmitChain implements partition.Saver.
 func (s *saver) OmitChain(leaf manifest.Leaf, replayFrom protocol.BatchHeight) {
 	s.current.changes.OmitChain(leaf, replayFrom)
+	if pending, found := s.current.maps[durable.RecordsOf(leaf.Chain)]; found {
+		s.current.maps[durable.RecordsOf(leaf.Chain)] = pendingMap{pending.version, leaf}
+	}
 	s.omitted[leaf.Chain] = true
 	s.newOmissions = append(s.newOmissions, leaf.Chain)
 }
@@ -187,7 +198,7 @@ func (s *saver) startWrite() {
 	}
 	write := savepointWrite{store: s.state.store, pendingSavepoint: s.queue[0]}
 	for _, id := range slices.SortedFunc(maps.Keys(write.maps), durable.CompareMapIDs) {
-		change := durable.MapChange{ID: id, Current: write.maps[id].version}
+		change := durable.MapChange{ID: id, Current: write.maps[id].version, SurplusPages: s.surplusPages[id]}
 		if id != durable.Refunds || !write.rewritesRefunds {
 			change.Previous = s.stored.getRoot(id)
 		}
@@ -220,6 +231,7 @@ func (s *saver) finishWrite(write *savepointWrite) {
 			continue
 		}
 		s.stored.setRoot(change.ID, change.Current.Root())
+		delete(s.surplusPages, change.ID)
 		if isOfChain {
 			state.partition.ReleaseRecords(id, change.Current)
 		} else if change.ID == durable.Inbox {

@@ -3,6 +3,7 @@ package durable
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/inbox"
@@ -120,6 +121,8 @@ type MapChange struct {
 	Previous merkle.Ref
 	// Current must be hashed.
 	Current merkle.Map
+	// SurplusPages has stored pages of the map that Previous does not refer to. Those that Current lacks become obsolete.
+	SurplusPages []storage.Key
 }
 
 // MapError reports a map whose stored pages are unreadable.
@@ -137,7 +140,7 @@ func (e *MapError) Unwrap() error { return e.Err }
 // compare the versions. Any other error is that of a write.
 func (s *Store) SaveMap(height protocol.BatchHeight, change MapChange) (obsolete []storage.Key, err error) {
 	if change.Current.Root() == change.Previous {
-		return nil, nil
+		return change.SurplusPages, nil
 	}
 	previous := merkle.OpenMap(change.ID.Layout(), change.Previous, s.OpenPages(change.ID))
 	addedPages, removedRefs, err := merkle.Diff(previous, change.Current)
@@ -148,8 +151,21 @@ func (s *Store) SaveMap(height protocol.BatchHeight, change MapChange) (obsolete
 	for index, page := range addedPages {
 		added[index] = storage.Item{Key: s.LocatePage(change.ID, page.Ref), Data: page.Data}
 	}
+	obsolete = subtractKeys(change.SurplusPages, added)
 	for _, ref := range removedRefs {
 		obsolete = append(obsolete, s.LocatePage(change.ID, ref))
 	}
 	return obsolete, s.Pages.SavePages(height, added, nil)
+}
+
+// subtractKeys returns, in new memory, those of keys that no element of items has.
+func subtractKeys(keys []storage.Key, items []storage.Item) []storage.Key {
+	if len(keys) == 0 {
+		return nil
+	}
+	isSubtracted := make(map[storage.Key]bool, len(items))
+	for index := range items {
+		isSubtracted[items[index].Key] = true
+	}
+	return slices.DeleteFunc(slices.Clone(keys), func(key storage.Key) bool { return isSubtracted[key] })
 }

@@ -15,10 +15,17 @@ import (
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
+// FetchedChain is the result of FetchChain.
+type FetchedChain struct {
+	Snapshot *v4.Snapshot
+	// SurplusPages has the chain's stored pages that Snapshot does not refer to. A restart may need them until a savepoint has the chain.
+	SurplusPages []storage.Key
+}
+
 // repair fetches one checkpoint and its records while the partition runs. It implements job.
 type repair struct {
 	download  *download
-	done      func(*v4.Snapshot, error)
+	done      func(*FetchedChain, error)
 	assembler *pieces.Assembler
 	pages     *pageFetcher
 	// snapshot is set once its units have finished. hasPlannedRecords is set after that.
@@ -27,10 +34,10 @@ type repair struct {
 }
 
 // FetchChain fetches the checkpoint with a certified leaf, stores the pages of its records, and calls done on the loop.
-// The chain's other pages become garbage from the checkpoint's batch on. It reuses valid local pages. It fails with
+// It reuses valid local pages. It fails with
 // statesync.ErrNoSource unless a peer has the checkpoint in the node's latest savepoint, or in one of its own latest.
 // If a restore chooses a pivot meanwhile, it ends without calling done.
-func (s *Service) FetchChain(leaf manifest.Leaf, done func(*v4.Snapshot, error)) {
+func (s *Service) FetchChain(leaf manifest.Leaf, done func(*FetchedChain, error)) {
 	config := &s.config
 	var sources []protocol.PublicKey
 	if config.Sender != nil && s.restore == nil {
@@ -133,13 +140,6 @@ func (r *repair) finishUnits(err error) {
 		d.addUnits(r.pages.planUnits([]durable.MapRoot{{ID: durable.RecordsOf(r.snapshot.Chain), Ref: r.snapshot.Extension.Records}}, true))
 		return
 	}
-	config := &d.service.config
-	config.Loop.Offload(func() { err = config.Store.Pages.MarkObsolete(r.snapshot.BatchHeight, r.pages.listUnreferenced()) }, func() {
-		if err != nil {
-			d.fail(err)
-		} else if d.isRunning {
-			d.stop()
-			r.done(r.snapshot, nil)
-		}
-	})
+	d.stop()
+	r.done(&FetchedChain{r.snapshot, r.pages.listUnreferenced()}, nil)
 }

@@ -9,17 +9,30 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/engine/v4/durable"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/manifest"
-	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 	"github.com/corvane-pay/cairn/internal/replica/statesync"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
 // fetchChain runs a repair to its end.
-func (n *testNode) fetchChain(leaf manifest.Leaf) (snapshot *v4.Snapshot, err error) {
+func (n *testNode) fetchChain(leaf manifest.Leaf) (fetched *FetchedChain, err error) {
 	isDone := false
-	n.services[0].FetchChain(leaf, func(fetched *v4.Snapshot, fetchErr error) { snapshot, err, isDone = fetched, fetchErr, true })
+	n.services[0].FetchChain(leaf, func(result *FetchedChain, fetchErr error) { fetched, err, isDone = result, fetchErr, true })
 	require.True(n.network.t, n.network.scheduler.RunUntil(time.Minute, func() bool { return isDone }))
-	return snapshot, err
+	return fetched, err
+}
+
+// saveRecords saves the version with root of the records of a fetched chain, and deletes the pages that this makes obsolete.
+func (n *testNode) saveRecords(chain protocol.ChainID, fetched *FetchedChain, root merkle.Ref) {
+	t, store, id, height := n.network.t, n.stores[0], durable.RecordsOf(chain), fetched.Snapshot.BatchHeight
+	obsolete, err := store.SaveMap(height, durable.MapChange{
+		ID: id, Previous: fetched.Snapshot.Extension.Records, SurplusPages: fetched.SurplusPages,
+		Current: merkle.OpenMap(id.Layout(), root, store.OpenPages(id)),
+	})
+	require.NoError(t, err)
+	require.NoError(t, store.Pages.MarkObsolete(height, obsolete))
+	require.NoError(t, store.Pages.CollectGarbage(height))
 }
 
 func TestRepairFetchesANewerCheckpointAndLeavesNoReplacedPage(t *testing.T) {
@@ -29,11 +42,12 @@ func TestRepairFetchesANewerCheckpointAndLeavesNoReplacedPage(t *testing.T) {
 	network.addSavepoint()
 	network.addSources(3)[0].corruptItems(nil)
 	leaf := network.findLeaf(payrollChain)
-	snapshot, err := node.fetchChain(leaf)
+	fetched, err := node.fetchChain(leaf)
 	require.NoError(t, err)
+	snapshot := fetched.Snapshot
 	require.Len(t, snapshot.Unfinished, 1500)
 	require.Equal(t, leaf.Hash, new(snapshot.ComputeCheckpoint()).ComputeLeaf())
-	require.NoError(t, node.stores[0].Pages.CollectGarbage(snapshot.BatchHeight))
+	node.saveRecords(payrollChain, fetched, snapshot.Extension.Records)
 	require.True(t, maps.Equal(network.hashPages(network.stores[0]), network.hashPages(node.stores[0])))
 	node.requireIdleBudget()
 }
@@ -46,9 +60,9 @@ func TestRepairReplacesADamagedPageAndCancelsTheDeletionOfTheOthers(t *testing.T
 	require.NoError(t, err)
 	require.NoError(t, node.disk.engine.Write([]storage.Mutation{{Key: keys[len(keys)/2][:], Value: []byte("damaged")}}))
 	require.NoError(t, node.stores[0].Pages.MarkObsolete(0, keys))
-	snapshot, err := node.fetchChain(network.findLeaf(0))
+	fetched, err := node.fetchChain(network.findLeaf(0))
 	require.NoError(t, err)
-	require.Equal(t, network.savedRoots[durable.RecordsOf(0)], snapshot.Extension.Records)
+	require.Equal(t, network.savedRoots[durable.RecordsOf(0)], fetched.Snapshot.Extension.Records)
 	require.Less(t, node.readBytes, 100<<10)
 	require.NoError(t, node.stores[0].Pages.CollectGarbage(0))
 	require.True(t, maps.Equal(network.hashPages(network.stores[0]), network.hashPages(node.stores[0])))
@@ -66,7 +80,7 @@ func TestRepairFailsWithoutASourceAndEndsSilentlyAtARestore(t *testing.T) {
 	for _, source := range sources {
 		source.filterResponses(dropPayload)
 	}
-	node.services[0].FetchChain(network.findLeaf(9), func(*v4.Snapshot, error) { require.Fail(t, "the repair has ended") })
+	node.services[0].FetchChain(network.findLeaf(9), func(*FetchedChain, error) { require.Fail(t, "the repair has ended") })
 	network.scheduler.RunFor(5 * time.Second)
 	for _, source := range sources {
 		require.Equal(t, network.executor.Header().Height, source.services[0].FindLeasedHeight())
@@ -78,4 +92,29 @@ func TestRepairFailsWithoutASourceAndEndsSilentlyAtARestore(t *testing.T) {
 	}
 	node.requireExactCopy()
 	node.requireIdleBudget()
+}
+
+// After a crash, the node executes again from its savepoint, and may next save records that have the same pages.
+func TestRepairDeletesNoPageBeforeASavepointHasTheChain(t *testing.T) {
+	network := newSmallNetwork(t)
+	node := network.addSources(1)[0]
+	savedPages, savedRoot := network.hashPages(node.stores[0]), network.savedRoots[durable.RecordsOf(9)]
+	network.addBatch(false, network.newRecordUpdate(9))
+	network.addSavepoint()
+	network.addSources(3)
+	fetched, err := node.fetchChain(network.findLeaf(9))
+	require.NoError(t, err)
+	node.killProcess(1)
+	node.startProcess()
+	require.NoError(t, node.stores[0].Pages.CollectGarbage(fetched.Snapshot.BatchHeight))
+	remainingPages := network.hashPages(node.stores[0])
+	for key := range savedPages {
+		require.True(t, remainingPages[key] == savedPages[key], "page %x is deleted", key)
+	}
+
+	fetched, err = node.fetchChain(network.findLeaf(9))
+	require.NoError(t, err)
+	require.NotEmpty(t, fetched.SurplusPages)
+	node.saveRecords(9, fetched, savedRoot)
+	require.True(t, maps.Equal(savedPages, network.hashPages(node.stores[0])))
 }
