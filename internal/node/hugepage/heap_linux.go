@@ -20,6 +20,9 @@ func adviseRange(memory []byte) error { return unix.Madvise(memory, unix.MADV_HU
 // reuses the lowest free addresses first, and the mark stays with the mapping.
 // Call it at the start of the process, before a memory limit is set.
 func AdviseHeap(heapBytes int64) error {
+	if heapBytes < regionBytes {
+		return nil // Without a region to free, the forced collection only costs time.
+	}
 	defer debug.FreeOSMemory()
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	regions := make([][]byte, heapBytes/regionBytes)

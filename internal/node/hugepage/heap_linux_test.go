@@ -2,6 +2,7 @@ package hugepage
 
 import (
 	"errors"
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,4 +20,12 @@ func TestAdvisedHeapIsNotResident(t *testing.T) {
 	require.NoError(t, unix.Getrusage(unix.RUSAGE_SELF, &usage))
 	t.Logf("peak resident memory: %d KiB", usage.Maxrss)
 	require.Less(t, usage.Maxrss<<10, int64(heapBytes/4))
+}
+
+func TestZeroBytesForceNoCollection(t *testing.T) {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	require.NoError(t, AdviseHeap(0))
+	runtime.ReadMemStats(&after)
+	require.Equal(t, before.NumForcedGC, after.NumForcedGC)
 }
