@@ -14,6 +14,12 @@ const maxUnconfirmedStep = 100 * time.Millisecond
 // maxDeferredStepDrift is the largest further step of the wall clock after which a deferred step still counts.
 const maxDeferredStepDrift = time.Second
 
+// maxReadDuration bounds the time between the values of one reading, unless maxReadAttempts have all exceeded it.
+const (
+	maxReadDuration = time.Millisecond
+	maxReadAttempts = 8
+)
+
 // Clock is safe for concurrent use.
 type Clock struct {
 	base atomic.Pointer[reading]
@@ -33,13 +39,20 @@ type reading struct {
 // New returns a Clock that starts at the wall clock plus wallOffset, which is an injected fault.
 func New(wallOffset time.Duration) *Clock {
 	c := &Clock{}
-	c.base.Store(readClocks(wallOffset))
+	c.base.Store(readClocks(wallOffset, readSuspendedTime))
 	return c
 }
 
-func readClocks(wallOffset time.Duration) *reading {
-	now := time.Now()
-	return &reading{wall: now.Add(wallOffset), monotonic: now, suspended: readSuspendedTime()}
+// readClocks repeats a reading during which the thread was preempted, because that delay would look like a step.
+func readClocks(wallOffset time.Duration, readSuspended func() time.Duration) *reading {
+	for attempt := 1; ; attempt++ {
+		startTime := time.Now()
+		now := time.Now()
+		result := &reading{wall: now.Add(wallOffset), monotonic: now, suspended: readSuspended()}
+		if time.Since(startTime) <= maxReadDuration || attempt == maxReadAttempts {
+			return result
+		}
+	}
 }
 
 // Now returns the last accepted wall clock time plus the time that has elapsed since.
@@ -76,7 +89,7 @@ func (c *Clock) HasDeferredStep() bool { return c.deferredStep.Load() != 0 }
 // FollowWallClock sets c to the wall clock if the difference is small, if a suspension of the
 // system explains it, or if isConfirmed accepts it. Otherwise it returns that difference.
 func (c *Clock) FollowWallClock(wallOffset time.Duration, isConfirmed func(step time.Duration) bool) (ignoredStep time.Duration) {
-	base, current := c.base.Load(), readClocks(wallOffset)
+	base, current := c.base.Load(), readClocks(wallOffset, readSuspendedTime)
 	step := current.wall.Round(0).Sub(base.wall.Round(0)) - current.monotonic.Sub(base.monotonic)
 	unexplained := step - (current.suspended - base.suspended)
 	if (unexplained - time.Duration(c.deferredStep.Load())).Abs() > maxDeferredStepDrift {

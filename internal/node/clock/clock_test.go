@@ -39,3 +39,28 @@ func TestSuspensionNeedsNoConfirmation(t *testing.T) {
 		require.Equal(t, time.Hour, time.Until(c.Now()))
 	})
 }
+
+func TestPreemptionDuringAReadingIsNoSuspension(t *testing.T) {
+	const delay = 2 * maxUnconfirmedStep
+	for name, test := range map[string]struct {
+		preemptionCount int
+		expected        time.Duration
+	}{
+		"one attempt":   {preemptionCount: 1},
+		"every attempt": {preemptionCount: maxReadAttempts, expected: delay},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				readCount := 0
+				result := readClocks(0, func() time.Duration {
+					if readCount++; readCount > test.preemptionCount {
+						return 0
+					}
+					time.Sleep(delay)
+					return delay
+				})
+				require.Equal(t, test.expected, result.suspended)
+			})
+		})
+	}
+}
