@@ -80,6 +80,10 @@ func TestVersion4FetchesAChainWithDamagedRecords(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, "value", string(value))
 			c.waitUntilSaved()
+			c.waitUntil("deletion of the replaced page", func() bool {
+				keys, err := n.config.Store.ListChainPages(1)
+				return err == nil && len(keys) == 1
+			})
 			c.requireIntactStores()
 		})
 	}
