@@ -77,9 +77,14 @@ func (c *columnCoder) moveVersion1Body(batchHeight uint64) {
 	})
 }
 
+// moveList stops at an item without a byte, whose columns have ended. So the body's size bounds its time, whatever the count.
 func (c *columnCoder) moveList(moveItem func(index int)) {
 	for index, count := 0, c.moveNumber(columnCounts); uint64(index) < count && c.isMoving(); index++ {
+		start := c.getOffset()
 		moveItem(index)
+		if c.getOffset() == start {
+			return
+		}
 	}
 }
 

@@ -213,3 +213,27 @@ func BenchmarkColdSegment(b *testing.B) {
 		})
 	}
 }
+
+// The peaks of an ack and the operations of a block add nothing to the body once their columns have ended.
+func TestHugeCountInAVersion4SegmentIsRefused(t *testing.T) {
+	h := newColdHistory(2, 2)
+	heights := protocol.BatchRange{First: h.header.Height + 1, Last: h.header.Height + 4}
+	var batches []storage.LoggedBatch
+	for range 4 {
+		batches = append(batches, h.generateBatch())
+	}
+	object, err := encodeSegment(heights.First, batches)
+	require.NoError(t, err)
+	valid, err := decompressColumns(object)
+	require.NoError(t, err)
+	counts := valid[columnCounts]
+	for offset := range counts {
+		for _, randomBytes := range []int{0, 100, len(valid[columnRandom])} {
+			columns := valid
+			columns[columnCounts] = slices.Concat(counts[:offset], binary.AppendUvarint(nil, 1<<62), counts[offset+1:])
+			columns[columnRandom] = valid[columnRandom][:randomBytes]
+			_, err := decodeSegment(compressColumns(&columns), 0, heights)
+			require.Error(t, err, "count at offset %d, %d random bytes", offset, randomBytes)
+		}
+	}
+}
