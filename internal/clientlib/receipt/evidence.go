@@ -31,27 +31,30 @@ type PendingHop struct {
 
 // consumption is what a block did with a credit or refund. It does not retain the block.
 type consumption struct {
-	step *cairnv1.PaymentStep
+	step     *cairnv1.PaymentStep
+	sequence protocol.Sequence
 	// next is the message in which the money left the chain again, or nil.
 	next *route
 }
 
-// stage identifies one of the at most three messages of a leg: the credit to a relay, that to the recipient, and the refund.
-// A Hop cannot, because from protocol version 4 on, the proof of a block has no sequences of its outgoing messages.
-type stage struct {
+// messageKey identifies one of the at most three messages of a leg: the credit to a relay, that to the recipient, and the
+// refund. It has no sequence, because from protocol version 4 on, the proof of a block lacks those of its outgoing messages.
+type messageKey struct {
+	sender, recipient protocol.ChainID
+	amount            protocol.Amount
 	leg               uint16
 	kind              protocol.MessageKind
 	hasFinalRecipient bool
 }
 
-// route is what Evidence keeps of an outgoing message.
-type route struct {
-	Hop
-	stage stage
+func getMessageKey(message *protocol.Message) messageKey {
+	return messageKey{message.Sender, message.Recipient, message.Amount, message.Leg, message.Kind, message.HasFinalRecipient}
 }
 
-func getStage(message *protocol.Message) stage {
-	return stage{message.Leg, message.Kind, message.HasFinalRecipient}
+// route is what Evidence keeps of an outgoing message. Its Sequence is 0 if the proof lacks it.
+type route struct {
+	Hop
+	key messageKey
 }
 
 // Evidence collects the blocks that concern one operation. It checks no certificates.
@@ -66,12 +69,12 @@ type Evidence struct {
 	digest   protocol.Hash
 	// credits holds the messages that the operation itself sent, by leg.
 	credits      map[uint16]*protocol.Message
-	consumptions map[stage]consumption
+	consumptions map[messageKey]consumption
 }
 
 // NewEvidence returns empty evidence for operation id of chain sender.
 func NewEvidence(sender protocol.ChainID, id protocol.OperationID) *Evidence {
-	return &Evidence{sender: sender, id: id, consumptions: map[stage]consumption{}}
+	return &Evidence{sender: sender, id: id, consumptions: map[messageKey]consumption{}}
 }
 
 // LimitToLeg makes AddBlock ignore the messages of all other legs, unless index is nil. DerivePayment then needs the same index.
@@ -109,10 +112,11 @@ func (e *Evidence) AddBlock(proof *protocol.BlockProof) {
 			kind = cairnv1.EntryKind_ENTRY_KIND_REFUND_SENT
 		}
 		header := &proof.Certificate.Header
-		e.consumptions[getStage(message)] = consumption{next: getOptionalRoute(next), step: &cairnv1.PaymentStep{
+		step := &cairnv1.PaymentStep{
 			Chain: uint64(proof.Block.Chain), Kind: kind,
 			BlockHeight: uint64(proof.Block.Height), BatchHeight: uint64(header.Height), TimestampMs: int64(header.Timestamp),
-		}}
+		}
+		e.consumptions[getMessageKey(message)] = consumption{step: step, sequence: message.Sequence, next: getOptionalRoute(next)}
 	}
 }
 
@@ -140,7 +144,7 @@ func getOptionalRoute(message *protocol.Message) *route {
 	if message == nil {
 		return nil
 	}
-	return &route{GetHop(message), getStage(message)}
+	return &route{GetHop(message), getMessageKey(message)}
 }
 
 // DerivePayment returns what the blocks prove, and the messages whose fate they do not show.
@@ -179,8 +183,8 @@ func (e *Evidence) DerivePayment(onlyLeg *uint32) (*cairnv1.Payment, []PendingHo
 // followLeg adds the steps from hop onward to leg, and returns the pending hop, if any.
 func (e *Evidence) followLeg(leg *cairnv1.PaymentLeg, hop *route) []PendingHop {
 	for sentAt := e.origin.Certificate.Header.Timestamp; hop != nil; {
-		consumed, ok := e.consumptions[hop.stage]
-		if !ok || len(leg.Steps) == maxSteps {
+		consumed, ok := e.consumptions[hop.key]
+		if !ok || hop.Sequence != 0 && hop.Sequence != consumed.sequence || len(leg.Steps) == maxSteps {
 			return []PendingHop{{hop.Hop, sentAt}}
 		}
 		sentAt, hop = protocol.Timestamp(consumed.step.TimestampMs), consumed.next
