@@ -63,47 +63,54 @@ func (n *testNetwork) findFirstCredit(transfer *protocol.Operation) (*protocol.M
 	status, record, err := n.getReplica(0, transfer.Chain).FindOperation(transfer.Chain, transfer.ID)
 	require.NoError(n.t, err)
 	require.Equal(n.t, partition.OperationExecuted, status)
-	return getTargetCredit(&record), record.Batch.Timestamp
-}
-
-func getTargetCredit(record *partition.Record) *protocol.Message {
 	return &protocol.Message{
-		Kind: protocol.MessageCredit, Sender: record.Chain, Payer: record.Payer, OperationID: record.ID, Leg: record.Leg,
+		Kind: protocol.MessageCredit, Sender: record.Chain, Payer: record.Payer, OperationID: record.ID,
 		Recipient: record.Targets[0].Recipient, Sequence: record.Targets[0].First,
-	}
+		HasFinalRecipient: transfer.Legs[0].HasVia, FinalRecipient: transfer.Legs[0].Recipient,
+	}, record.Batch.Timestamp
 }
 
-func (n *testNetwork) requireDelivery(expected partition.DeliveryStatus, message *protocol.Message, sendTime protocol.Timestamp) partition.Record {
-	status, record, err := n.getReplica(0, message.Recipient).FindDelivery(message, sendTime)
-	require.NoError(n.t, err)
-	require.Equal(n.t, expected, status)
-	require.Equal(n.t, expected, n.inferDelivery(message, sendTime), "ReadMessageState")
-	return record
-}
+// deliveryStatus is what the API's trace of a credit concludes from an engine.MessageState.
+type deliveryStatus string
 
-// inferDelivery is FindDelivery from the state that the API traces credits with.
-func (n *testNetwork) inferDelivery(message *protocol.Message, sendTime protocol.Timestamp) partition.DeliveryStatus {
-	query := engine.MessageQuery{Chain: message.Recipient, Sender: &message.Sender, Leg: new(message.GetLegID()), CountsParked: true}
-	if message.Sender == message.Payer {
-		query.Recipient = &message.Recipient // A relay is asked for the next hop.
-	}
-	load, err := n.getReplica(0, message.Recipient).ReadMessageState(query)
+const (
+	deliveryInStream  deliveryStatus = "in stream"
+	deliveryParked    deliveryStatus = "parked"
+	deliveryConsumed  deliveryStatus = "consumed"
+	deliveryForwarded deliveryStatus = "forwarded"
+	deliveryRefunded  deliveryStatus = "refunded"
+	deliveryUnknown   deliveryStatus = "unknown"
+)
+
+func (n *testNetwork) readMessageState(query engine.MessageQuery) engine.MessageState {
+	load, err := n.getReplica(0, query.Chain).ReadMessageState(query)
 	require.NoError(n.t, err)
 	state, err := load()
 	require.NoError(n.t, err)
-	switch {
-	case state.Received < message.Sequence && state.ParkedFromSender > 0:
-		return partition.DeliveryParked
-	case state.Received < message.Sequence:
-		return partition.DeliveryInStream
-	case state.IsRefunded:
-		return partition.DeliveryRefunded
-	case state.SendTime != 0:
-		return partition.DeliveryForwarded
-	case state.UnknownUntil >= sendTime:
-		return partition.DeliveryUnknown
+	return state
+}
+
+// requireDelivery returns the state of the recipient of credit, which a batch at sendTime has sent.
+func (n *testNetwork) requireDelivery(expected deliveryStatus, credit *protocol.Message, sendTime protocol.Timestamp) engine.MessageState {
+	query := engine.MessageQuery{Chain: credit.Recipient, Sender: &credit.Sender, Leg: new(credit.GetLegID()), CountsParked: true}
+	if credit.HasFinalRecipient {
+		query.Recipient = &credit.FinalRecipient
 	}
-	return partition.DeliveryConsumed
+	state, status := n.readMessageState(query), deliveryConsumed
+	switch {
+	case state.Received < credit.Sequence && state.ParkedFromSender > 0:
+		status = deliveryParked
+	case state.Received < credit.Sequence:
+		status = deliveryInStream
+	case state.IsRefunded:
+		status = deliveryRefunded
+	case state.SendTime != 0:
+		status = deliveryForwarded
+	case state.UnknownUntil >= sendTime:
+		status = deliveryUnknown
+	}
+	require.Equal(n.t, expected, status)
+	return state
 }
 
 // checkpointUndeliveredPayments leaves 4,000 payments of a merchant only in its unfinished record, and in no log tail.
@@ -203,7 +210,8 @@ func TestStoppedChainAnswersNothingAndIsExcluded(t *testing.T) {
 	require.ErrorIs(t, err, errInjected)
 	_, _, err = stopped.FindOperation(relay, own.ID)
 	require.ErrorIs(t, err, partition.ErrChainUnavailable)
-	_, _, err = stopped.FindDelivery(n.findFirstCredit(relayed))
+	credit, _ := n.findFirstCredit(relayed)
+	_, err = stopped.ReadMessageState(engine.MessageQuery{Chain: relay, Sender: &credit.Sender, Leg: new(credit.GetLegID())})
 	require.ErrorIs(t, err, partition.ErrChainUnavailable)
 	_, err = stopped.ReadMessageState(engine.MessageQuery{Chain: relay})
 	require.ErrorIs(t, err, partition.ErrChainUnavailable)
@@ -256,10 +264,10 @@ func TestTailReplaysAMessageThatWasParkedBeforeIt(t *testing.T) {
 	transfer := n.submitTransfer(2, newLegs(1, 3, 1)...)
 	n.runRound(nil)
 	credit, sendTime := n.findFirstCredit(transfer)
-	n.requireDelivery(partition.DeliveryInStream, credit, sendTime)
+	n.requireDelivery(deliveryInStream, credit, sendTime)
 	n.runRound(skipChain(3))
 	n.runRound(skipChain(3))
-	n.requireDelivery(partition.DeliveryParked, credit, sendTime)
+	n.requireDelivery(deliveryParked, credit, sendTime)
 
 	n.certifyBatch(0, 0, &partition.Input{Epoch: n.epoch, Skip: func(protocol.ChainID) bool { return true }})
 	n.submitTransfer(3, newLegs(1, 1, 1)...)
@@ -267,7 +275,7 @@ func TestTailReplaysAMessageThatWasParkedBeforeIt(t *testing.T) {
 	input.Limits.InboxMessages = -1 // Chain 3 gets its checkpoint before the message.
 	n.certifyBatch(0, 0, input)
 	n.runRound(nil)
-	n.requireDelivery(partition.DeliveryConsumed, credit, sendTime)
+	n.requireDelivery(deliveryConsumed, credit, sendTime)
 	require.Equal(t, n.nodes[0][0].Header().Height, n.nodes[0][0].Header().ReplayFrom)
 	n.nodes[1][0] = n.copyReplica(n.nodes[0][0], restoreOptions{})
 	require.Empty(t, n.nodes[1][0].ListUnavailable())
@@ -319,24 +327,43 @@ func TestPartitionRefundsAnUnopenedChainWithoutARow(t *testing.T) {
 	_, _, err := n.getReplica(0, unopened).ReadChain(unopened)
 	require.ErrorIs(t, err, partition.ErrUnknownChain)
 
-	n.requireDelivery(partition.DeliveryRefunded, credit, sendTime)
+	n.requireDelivery(deliveryRefunded, credit, sendTime)
 	n.now = n.now.Add(2 * n.network.OutcomeRetention)
 	n.runRound(nil)
-	n.requireDelivery(partition.DeliveryUnknown, credit, sendTime) // An expired refund must not read as a credit.
+	n.requireDelivery(deliveryUnknown, credit, sendTime) // An expired refund must not read as a credit.
 }
 
 func TestOutcomesTraceARelayedPaymentWithinOnePartition(t *testing.T) {
 	n := newTestNetwork(t, networkOptions{partitionCount: 1, nodeCount: 1, chainCount: 3, relayCount: 1})
-	for recipient, expected := range map[protocol.ChainID]partition.DeliveryStatus{
-		3: partition.DeliveryConsumed, relay: partition.DeliveryConsumed, 500: partition.DeliveryRefunded,
+	for recipient, expected := range map[protocol.ChainID]deliveryStatus{
+		3: deliveryConsumed, relay: deliveryConsumed, 500: deliveryRefunded,
 	} {
 		transfer := n.submitTransfer(2, routeThroughRelay(newLegs(1, recipient, 1)...)...)
 		n.settlePayments()
 		credit, sendTime := n.findFirstCredit(transfer)
-		hop := n.requireDelivery(partition.DeliveryForwarded, credit, sendTime)
-		require.Equal(t, recipient, hop.Targets[0].Recipient)
-		n.requireDelivery(expected, getTargetCredit(&hop), hop.Batch.Timestamp)
+		hop := n.requireDelivery(deliveryForwarded, credit, sendTime)
+		require.Equal(t, credit.Sequence+1, hop.CreditSequence, "the forward is the next message of the only stream")
+		credit.Sender, credit.Recipient, credit.Sequence, credit.HasFinalRecipient = relay, recipient, hop.CreditSequence, false
+		n.requireDelivery(expected, credit, hop.SendTime)
 	}
+}
+
+func TestParkedLegDoesNotHideTheOtherLegsOfItsPayroll(t *testing.T) {
+	const payer, stopped, running = 1, 2, 3
+	n := newTestNetwork(t, networkOptions{partitionCount: 1, nodeCount: 1, chainCount: 3})
+	transfer := n.submitTransfer(payer, newLegs(4, stopped, 2)...)
+	for range 3 {
+		n.runRound(skipChain(stopped))
+	}
+	credit, sendTime := n.findFirstCredit(transfer)
+	origin := n.readMessageState(engine.MessageQuery{Chain: payer, Recipient: &credit.Recipient, Leg: new(credit.GetLegID())})
+	require.Equal(t, credit.Sequence+3, origin.CreditSequence, "the bound is the last leg in the stream")
+	require.Equal(t, sendTime, origin.SendTime)
+
+	credit.Sequence = origin.CreditSequence
+	n.requireDelivery(deliveryParked, credit, sendTime)
+	credit.Recipient, credit.Leg = running, 1
+	n.requireDelivery(deliveryConsumed, credit, sendTime)
 }
 
 func TestRelaysOwnPaymentIsNotOvertaken(t *testing.T) {
