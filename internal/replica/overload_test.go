@@ -80,9 +80,16 @@ func TestShortOutageRefusesNothing(t *testing.T) {
 	require.Zero(t, n.offerLoad(capacity/2, 3*time.Second))
 }
 
-func TestDeliveryBacklogRefusesPaymentsOnlyWhileItDrains(t *testing.T) {
+func TestDeliveryBacklogRefusesPaymentsOnlyWhileItDrains(t *testing.T) { requireDrainingBacklog(t, 1) }
+
+// Version 3 rounds MaxBatchMessages up to a whole delivery, and so drains about 6 messages per batch above. Version 4 does not round.
+func TestVersion4DeliveryBacklogRefusesPaymentsOnlyWhileItDrains(t *testing.T) {
+	requireDrainingBacklog(t, 6)
+}
+
+func requireDrainingBacklog(t *testing.T, maxBatchMessages int) {
 	const rate = 120
-	c := launchCluster(t, func(config *Config) { config.Options.MaxBatchMessages = 1 })
+	c := launchCluster(t, func(config *Config) { config.Options.MaxBatchMessages = maxBatchMessages })
 	holdDelivery := func(isHeld bool) {
 		for _, n := range c.nodes {
 			n.faults.Set(fault.Settings{HoldDelivery: isHeld})
