@@ -83,7 +83,8 @@ type TipProvider interface {
 	RejectOldHeaders(source protocol.PartitionID, before protocol.Timestamp, tipHash protocol.Hash)
 }
 
-// CheckpointRequester is a StreamProvider that can prove some messages only from the checkpoints of their senders, as in versions 1 to 3.
+// CheckpointRequester is a StreamProvider that can need new checkpoints: in versions 1 to 3 to prove the messages of
+// their senders, and in version 4 to save a repaired chain.
 type CheckpointRequester interface {
 	// ListCheckpointRequests returns what to ask of the leader now, with at most maxSenders chains for each destination.
 	ListCheckpointRequests(maxSenders int) []CheckpointRequest

@@ -2,7 +2,6 @@ package v4
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -21,8 +20,6 @@ const (
 	maxConcurrentFetches = 32
 )
 
-var errUnsavedCheckpoint = errors.New("neither the store nor the log has its latest checkpoint")
-
 // repairer makes each chain run, and the store have its latest checkpoint, while the other chains continue. An attempt replays
 // the log from the stored checkpoint, in one pass for all chains. If that fails, the next one starts from a peer's checkpoint.
 type repairer struct {
@@ -30,6 +27,8 @@ type repairer struct {
 	saver *saver
 	// targets has an element for each chain that is being repaired.
 	targets map[protocol.ChainID]fetchTarget
+	// awaitsCheckpoint holds the chains of targets that a replay has confirmed, but whose unfinished record it could not derive.
+	awaitsCheckpoint map[protocol.ChainID]bool
 	// pending holds the attempts that wait for a step, and fetchQueue the chains that wait for a fetch.
 	pending    []*attempt
 	fetchQueue []protocol.ChainID
@@ -47,7 +46,9 @@ type fetchTarget struct {
 }
 
 func newRepairer(state *chainState, saver *saver) *repairer {
-	return &repairer{state: state, saver: saver, targets: map[protocol.ChainID]fetchTarget{}}
+	return &repairer{
+		state: state, saver: saver, targets: map[protocol.ChainID]fetchTarget{}, awaitsCheckpoint: map[protocol.ChainID]bool{},
+	}
 }
 
 func (r *repairer) needsRepair(id protocol.ChainID) bool {
@@ -86,6 +87,7 @@ func (r *repairer) endIfRepaired(id protocol.ChainID) bool {
 		return false
 	}
 	delete(r.targets, id)
+	delete(r.awaitsCheckpoint, id)
 	return true
 }
 
@@ -95,6 +97,10 @@ func (r *repairer) startAttempt(id protocol.ChainID) {
 		r.saver.handleOmissions()
 	}
 	if r.endIfRepaired(id) {
+		return
+	}
+	if r.awaitsCheckpoint[id] && r.state.IsRunning(id) {
+		r.scheduleAttempt(id)
 		return
 	}
 	stored := r.saver.durable
@@ -170,7 +176,12 @@ func (r *repairer) handleFailure(a *attempt) {
 		r.scheduleAttempt(a.chain) // Its next checkpoint is due soon.
 		return
 	}
-	cause := cmp.Or(a.err, errUnsavedCheckpoint)
+	if a.err == nil { // The chain runs, and possibly no peer has that checkpoint either.
+		r.awaitsCheckpoint[a.chain] = true
+		r.scheduleAttempt(a.chain)
+		return
+	}
+	cause := a.err
 	if a.readErr != nil {
 		cause = fmt.Errorf("%w, after it could not %w", cause, a.readErr)
 	}
@@ -181,6 +192,18 @@ func (r *repairer) handleFailure(a *attempt) {
 	}
 	r.fetchQueue = append(r.fetchQueue, a.chain)
 	r.startFetches()
+}
+
+// listAwaitedCheckpoints returns the lowest maxCount running chains that only a new checkpoint can save. It returns none
+// while the streams have a gap, because the node might then neither vote for that checkpoint nor save it.
+func (r *repairer) listAwaitedCheckpoints(maxCount int) []protocol.ChainID {
+	if r.state.partition.Streams().HasGap() {
+		return nil
+	}
+	ids := slices.DeleteFunc(slices.Sorted(maps.Keys(r.awaitsCheckpoint)), func(id protocol.ChainID) bool {
+		return !r.state.IsRunning(id) || !r.saver.omitted[id]
+	})
+	return ids[:min(len(ids), maxCount)]
 }
 
 func (r *repairer) scheduleAttempt(id protocol.ChainID) {

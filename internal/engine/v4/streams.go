@@ -10,8 +10,11 @@ import (
 // streams implements engine.StreamProvider.
 type streams struct {
 	*streaming.Service
-	state *chainState
+	state    *chainState
+	repairer *repairer
 }
+
+var _ engine.CheckpointRequester = (*streams)(nil)
 
 // StartStreams implements engine.Executor.
 func (x *Executor) StartStreams(callbacks engine.StreamConfig, tip *protocol.Certificate) engine.StreamProvider {
@@ -28,8 +31,16 @@ func (x *Executor) StartStreams(callbacks engine.StreamConfig, tip *protocol.Cer
 		GetBatchLimit: callbacks.GetBatchLimit, Send: x.engine.sendStreamMessage,
 		Logger: config.Logger, Rand: config.Rand, RetryInterval: config.Options.StreamRetryInterval,
 	}, tip)
-	x.streams = &streams{service, x.chainState}
+	x.streams = &streams{service, x.chainState, x.repairer}
 	return x.streams
+}
+
+// ListCheckpointRequests implements engine.CheckpointRequester.
+func (s *streams) ListCheckpointRequests(maxSenders int) []engine.CheckpointRequest {
+	if ids := s.repairer.listAwaitedCheckpoints(maxSenders); len(ids) > 0 {
+		return []engine.CheckpointRequest{{Chains: ids}}
+	}
+	return nil
 }
 
 // HandleMessage keeps the readers outside the loop away while a payload can fill a gap.

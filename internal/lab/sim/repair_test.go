@@ -5,6 +5,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/lab/fault"
+	"github.com/corvane-pay/cairn/internal/node/peer"
+	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
 // Failed saves stop chains early in the load. The restart comes only with the healing,
@@ -23,4 +27,50 @@ func TestChainStoppedAcrossManyCheckpointsIsRepairedFromTheLocalLog(t *testing.T
 		require.Positive(t, report.Counters["chain restoring"], "seed %d", seed)
 		require.Zero(t, report.Counters["chain refused"], "seed %d", seed)
 	}
+}
+
+// The unsaved record has the older of two messages. The ack of the newer one precedes the batches that a repair replays,
+// so no node can derive that record, and no peer has it.
+func TestRepairedChainRunsAlthoughNoNodeHasItsRecord(t *testing.T) {
+	t.Parallel()
+	const payer = 1
+	s := launchVersion4(t, *firstSeed, func(*scenario) {})
+	partition, remoteRecipient, localRecipient := s.network.PartitionOf(payer), s.findRemoteRecipient(payer), protocol.ChainID(payer+1)
+	for s.network.PartitionOf(localRecipient) != partition {
+		localRecipient++
+	}
+	s.interceptSend = func(message envelope) bool {
+		return message.lane == peer.LaneDelivery && message.partition != partition
+	}
+	submitPayment := func(recipient protocol.ChainID) {
+		legs := []protocol.Leg{{Recipient: recipient, Amount: 1}}
+		s.submitOperation(s.signOperation(protocol.Operation{Chain: payer, Kind: protocol.OperationTransfer, Legs: legs}), func() {})
+		s.runFor(3 * s.network.CheckpointInterval)
+	}
+	submitPayment(remoteRecipient)
+	submitPayment(localRecipient)
+	for _, n := range s.nodes {
+		n.faults.Set(fault.Settings{FailWrites: fault.Rule{Probability: 1, Chain: new(protocol.ChainID(payer))}})
+	}
+	submitPayment(localRecipient)
+	countUnsaved := func() (count int) {
+		for _, n := range s.nodes {
+			savepoints := n.process.listSavepoints(partition)
+			count += len(savepoints[len(savepoints)-1].Unsaved)
+		}
+		return count
+	}
+	require.Equal(t, len(s.nodes), countUnsaved())
+
+	for _, n := range s.nodes {
+		n.faults.Set(fault.Settings{})
+		s.crashNode(n)
+		s.startNode(n)
+	}
+
+	s.waitUntil("saved chain", func() bool { return countUnsaved() == 0 })
+	s.interceptSend = nil
+	s.healNetwork()
+	s.requireRecovery()
+	require.NoError(t, s.checker.violation)
 }
