@@ -43,3 +43,27 @@ delivered after the check. And `FindCut` knew only channels, so a version 4 netw
   The mismatch then suspends the network within seconds, and the cut discards that batch. A unit test covers that cut, and 10 of 10 simulated runs without the rejection resumed on it with a clean audit.
 - `FindCut` matches an ack by height, so it misses one whose batch was replaced after such a case. The nodes then keep waiting, and `archive recover --before` is the remedy.
 - A recovery is still a gossiped statement, not an epoch record with a generation. So the code for that gossip stays, and wiped members can forget an expired statement.
+
+## A review of the check
+
+A model that had not written the check read it, and found no defect that loses data or halts.
+
+After 30 of 40 validators were wiped, voters logged 19 rejections of proposals with an old header. Can that last? A leader and its voters learn of the source's
+cold start from different siblings, so a correct leader can lose a round. But it replaces its header with its next poll, a voter accepts its sibling's tip at any age,
+and the evidence of a locked batch is not checked again.
+
+All figures are **measured** in the simulator, with three partitions on separate nodes. Half of the seeds had a mass wipe, and half a crash of 80% of the nodes.
+Meanwhile clocks stepped eight times by up to twice the skew bound, and one node's by an hour.
+
+| Run | Result |
+|---|---|
+| 400 seeds of version 3 | All recovered, with a clean audit. |
+| 400 seeds of version 4 | All recovered. 169 had such a rejection, at no more than 7 heights. The last one came at most 1.9 s after the clocks were correct. |
+| A first attempt, which set a running replica's clock back by an hour | 12 of 454 seeds left one node querying, because its deadlines were an hour away. The injection was wrong: a real node restarts its services for such a step. |
+
+The changed tests:
+
+- The deleted case "no admin partition" had made a missing `Change` a wait. Now the check skips the committees without it, and no test above the pure rule named that field.
+  `TestVersion4TipOfTheAdminPartitionHasTheLatestCommitteeChange` fails if a replica omits it.
+- The model's late proofs are stricter: they now arrive until the source runs. But that weaker rule may fail with any error, not only with a changed supply.
+- The two archive tests that accept `missing_tip` keep their final assertions, and version 3 still requires a ready partition. On version 4 that partition may certify nothing before the second fault, so they cover less there.

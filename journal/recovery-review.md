@@ -35,3 +35,15 @@ All reasoned, apart from 400 simulated disasters with new seeds, none of which f
 - Each `TestLimit...` keeps its assertions, and has a pair of indistinguishable executions in [the limits](recovery-limits.md).
 - The README or the guarantees state each loss that is left on version 3.
 - The guarantees promise less in two rows, both about availability and both the rule's stated price: cold partitions wait for each other, and an archive's end needs f + 1 records.
+
+## A second review, of these fixes
+
+A third model read the fixes above and found no defect. The runs under clock steps are in [the cut check](cut-check.md#a-review-of-the-check).
+
+| Suspicion | Result |
+|---|---|
+| A fence that queries again never ends. | Reasoned: f + 1 members have locked any batch that returns, unless the partition was rolled back. Those do not query again, and are its witnesses. With a dead member, the second query can cost another grace period. |
+| `TestHeldFenceIsPassedNeitherByAdoptionNorByOldBatches` became weaker. | Measured: it fails without the return to querying. It now lets proposals through at the end, because the second fence is above the old batches. |
+
+Two cases still count as a rollback that leaves no trace (reasoned). A store that returns after the hold has ended is accepted, also before the first new batch.
+And a machine whose clock returns with its image takes the lost batches for new ones.

@@ -63,3 +63,12 @@ The checker had one false alarm of its own. It believes no certificate that a By
 version 3 today, and 4 on version 4. In those the backlog stays level or grows by up to 3% in one window. One seed of ten also kept 79.98% of the capacity
 under overload, where 80% is required. Each failing seed of version 4 sends its proposals through forwarding voters, and passes with `SendTimePerKilobyte` 0.
 So the streams are probably not the cause, but why forwarding loses capacity under a backlog is not known.
+
+## A second review, of these fixes
+
+A third model read the rules for full streams, unexplained gaps, late headers and mismatches, and found no defect. It also read the two tests that version 4 had weakened.
+
+| Test | Find | Now |
+|---|---|---|
+| The channel reads of `test/promises` | They had no upper bound, so a `received` that was too high would have passed. | No read exceeds the other partition's end of the drained stream, and each read after the drain equals it. |
+| A payer's token in `test/access` | Version 4 needs no warning about relays, because the payer's own partition knows their congestion. That shows a token for one chain whether another is congested, and the length of its partition's streams. It shows no other chain's payments or balance. | The test requires that the warning is absent, and the manual states both facts. |

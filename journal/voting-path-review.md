@@ -54,3 +54,17 @@ resubmit, so its load of 587 left almost nothing to drain with. The one seed tha
   A low height or a late answer hides the lag, which leaves the client with the rule of 500 ms. No lie reaches a result.
 - A faulty leader's list is penalized only by voters that finish their validation. It can occupy the others' cores during its term, as its proposals can.
 - A correct leader is penalized for 10 s if its round fails and the next round's batch differs.
+
+## A second review, of these fixes
+
+A third model read the fixes above, and found no defect. No other digest that a validator signs starts with the lists' domain, and the test of a useless list keeps its checks of the votes and the penalty.
+
+Four members use the tree only if a test or `VotesThroughTree` forces it, so the backlog tests were repeated with seven, whose leader chooses it at 10 ms per kilobyte.
+Their crash took f + 1 members. All figures are **measured** in virtual time, on version 3.
+
+| Seven members | Result | Capacity, payments/s |
+|---|---|---|
+| With the tree | 30 schedules of 10 seeds drain, seed 6 included. 10 of 10 keep their capacity under overload. | 439 to 457 |
+| Without it | 8 of 8 schedules drain, without the crash. | 556 to 560 |
+
+So the new rule hides no failure there. But the tree costs a fifth of this model's capacity, whose hosts spend 2 ms per kilobyte and not the 10 that the leader assumes. The cause was not traced.

@@ -2,7 +2,6 @@ package promises
 
 import (
 	"context"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -173,10 +172,13 @@ func (w *workload) checkChannels() {
 	for _, heights := range sentHeights {
 		slices.Sort(heights)
 	}
+	if w.Spec.GetProtocolVersion() >= protocol.Version4 {
+		w.checkStreamLengths()
+	}
 	for _, read := range w.channels.reads {
 		requireInRange := func(name string, actual uint64, minimum, maximum int) {
 			if w.Spec.GetProtocolVersion() >= protocol.Version4 {
-				maximum = math.MaxInt // A stream also numbers the messages of other chains.
+				maximum = int(actual) // A stream also numbers the messages of other chains, so checkStreamLengths has the bound.
 			}
 			require.True(w.t, int(actual) >= minimum && int(actual) <= maximum, "%+v: expected %s from %d to %d", read, name, minimum, maximum)
 		}
@@ -190,4 +192,28 @@ func (w *workload) checkChannels() {
 		requireInRange("received", read.received, minReceived, len(sentHeights[incoming])+unknownCounts[incoming])
 	}
 	w.t.Logf("%d channel reads agree", len(w.channels.reads))
+}
+
+// checkStreamLengths compares each read with the customer's end of the drained streams, which bounds it.
+func (w *workload) checkStreamLengths() {
+	type streamKey struct {
+		merchant  client.ChainID
+		partition client.PartitionID
+	}
+	ends := map[streamKey]*cairnv1.ChannelState{}
+	for _, read := range w.channels.reads {
+		key := streamKey{read.merchant, w.clients[0].Network().PartitionOf(read.customer)}
+		if ends[key] == nil {
+			query := &cairnv1.ChannelQuery{Chain: uint64(read.customer), Sender: new(uint64(read.merchant)), Recipient: new(uint64(read.merchant))}
+			response, err := w.clients[0].GetChannels(w.NewContext(), key.partition, []*cairnv1.ChannelQuery{query}, client.ReadOptions{})
+			require.NoError(w.t, err)
+			require.Nil(w.t, response.States[0].Error)
+			ends[key] = response.States[0]
+		}
+		end := ends[key]
+		isWithinEnd := read.sent <= end.Received && read.received <= end.Sent
+		isAtEnd := read.sent == end.Received && read.received == end.Sent
+		require.True(w.t, isAtEnd || isWithinEnd && !read.isAfterDrain,
+			"%+v: the customer's partition has received %d and sent %d", read, end.Received, end.Sent)
+	}
 }
