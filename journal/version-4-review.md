@@ -66,7 +66,8 @@ So the streams are probably not the cause, but why forwarding loses capacity und
 
 ## A second review, of these fixes
 
-A third model read the rules for full streams, unexplained gaps, late headers and mismatches, and found no defect. It also read the two tests that version 4 had weakened.
+A third model read the rules for full streams, unexplained gaps, late headers and mismatches, and the restore after a damaged inbox page, and found no defect.
+The executor, the audit and the specification agree on a final recipient behind a full stream. It also read the two tests that version 4 had weakened.
 
 | Test | Find | Now |
 |---|---|---|
