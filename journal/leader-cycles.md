@@ -72,7 +72,7 @@ The declared load acts only at a handover, and the simulator declares none. All 
 | A and B | 11 of 120 | 775 | 1 | 8,846 |
 
 A failed run ends early, which lowers its sum. A landed, and was not timed on real machines. It stalled the voter benchmark's recorder, whose one real node
-must lead every partition, so that sets `replica.proposals.keeps_shared_terms`.
+must lead every partition, so that sets `replica.proposals.keeps_terms` ([later extended](voter-gate.md) to every handover).
 
 B was the first guess. A leader's own duration includes sending the proposal, and its average of other leaders does not, so healthy leaders
 resign where the transfer dominates. B did not land: with it, a slow leader resigns later and clock skew enters the average, and neither cost was measured.

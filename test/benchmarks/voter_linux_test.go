@@ -28,6 +28,7 @@ func TestVoterVotesOnARecordedStream(t *testing.T) {
 	require.NoError(t, json.Unmarshal([]byte(output), &cost))
 	require.Positive(t, cost.Votes)
 	require.Positive(t, cost.CPUPerPayment)
+	require.InEpsilon(t, cost.CPUSeconds*1e6, cost.CPUPerPayment*float64(cost.Operations), 1e-9)
 	require.FileExists(t, profilePath)
 
 	// The node refuses the batches of another partition, and must then get no figure.

@@ -82,7 +82,7 @@ func Record(ctx context.Context, directory string, options RecordOptions) (Summa
 	}
 	spec.LeaderTerm, spec.MaxClockSkew = leaderTerm, maxReplayDelay
 	spec.Config.Testing.InternalOptions.Set("replica.delivery.retry_interval", retryInterval.String())
-	spec.Config.Testing.InternalOptions.Set("replica.proposals.keeps_shared_terms", "true")
+	spec.Config.Testing.InternalOptions.Set("replica.proposals.keeps_terms", "true")
 	spec.Config.Tuning.Set("replica.consensus.round_timeout", roundTimeout.String())
 	tuning, err := node.ResolveTuning(spec.Config, 1)
 	if err != nil {

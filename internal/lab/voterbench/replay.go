@@ -25,6 +25,9 @@ const startupMargin = 2 * time.Second
 // maxPartitionSkew bounds the recorded time by which one partition is ahead of another.
 const maxPartitionSkew = 250 * time.Millisecond
 
+// operationsMetric counts the operations in the batches that a node has applied.
+const operationsMetric = "cairn_operations_total"
+
 // ReplayOptions configure Replay.
 type ReplayOptions struct {
 	// Executable is the cairn binary of the node. The default is the running one.
@@ -34,10 +37,12 @@ type ReplayOptions struct {
 
 // Cost is what the measured period of a stream cost the voter.
 type Cost struct {
-	// CPUPerPayment is the user and system time of the node's process, in microseconds.
+	// CPUPerPayment is the user and system time of the node's process, in microseconds, divided by Operations.
 	CPUPerPayment   float64 `json:"cpu_us_per_payment"`
 	CPUSeconds      float64 `json:"cpu_seconds"`
 	PeakMemoryBytes uint64  `json:"peak_memory_bytes"`
+	// Operations counts the payments that the node executed in the measured period.
+	Operations int64 `json:"operations"`
 	// Votes counts the node's votes, two per batch. Each equals the recorded one.
 	Votes int `json:"votes"`
 	// MaxDelaySeconds is how far the node fell behind the recorded times.
@@ -130,6 +135,10 @@ func (c *Cost) measurePeriod(ctx context.Context, node localnet.Node, players []
 	if err != nil {
 		return err
 	}
+	operationsBefore, err := node.Admin().SumCounter(ctx, operationsMetric)
+	if err != nil {
+		return err
+	}
 	var profiling errgroup.Group
 	if options.CaptureProfile {
 		profiling.Go(func() (err error) {
@@ -140,11 +149,18 @@ func (c *Cost) measurePeriod(ctx context.Context, node localnet.Node, players []
 	before := deploy.MeasureUsage(processID)
 	err = playPeriod(ctx, players, c.Stream.MeasuredFrom, c.Stream.MeasuredUntil)
 	after := deploy.MeasureUsage(processID)
+	operationsAfter, metricErr := node.Admin().SumCounter(ctx, operationsMetric)
+	if err := errors.Join(err, metricErr, profiling.Wait()); err != nil {
+		return err
+	}
+	if c.Operations = int64(operationsAfter - operationsBefore); c.Operations <= 0 {
+		return errors.New("the node executed no operation in the measured period")
+	}
 	c.CPUSeconds, c.PeakMemoryBytes = after.CPUSeconds-before.CPUSeconds, after.PeakMemoryBytes
-	c.CPUPerPayment = c.CPUSeconds * 1e6 / float64(c.Stream.Payments)
+	c.CPUPerPayment = c.CPUSeconds * 1e6 / float64(c.Operations)
 	for _, p := range players {
 		c.Votes += p.voteCount
 		c.MaxDelaySeconds = max(c.MaxDelaySeconds, p.maxDelay.Seconds())
 	}
-	return errors.Join(err, profiling.Wait())
+	return nil
 }

@@ -1,11 +1,15 @@
 package admin
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
 	"net/http"
 	"time"
+
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
 )
 
 // ProfileDuration is the length of the CPU profile of CaptureProfiles.
@@ -29,7 +33,28 @@ func (c Client) CaptureProfiles(ctx context.Context) (profiles map[string][]byte
 }
 
 func (c Client) fetchProfile(ctx context.Context, name string) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+c.Address+"/debug/pprof/"+name, nil)
+	return c.fetchPath(ctx, "/debug/pprof/"+name)
+}
+
+// SumCounter returns the sum of all series of the counter metric with the given name.
+func (c Client) SumCounter(ctx context.Context, name string) (sum float64, err error) {
+	text, err := c.fetchPath(ctx, "/metrics")
+	if err != nil {
+		return 0, err
+	}
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(bytes.NewReader(text))
+	if err != nil {
+		return 0, fmt.Errorf("parse the metrics of %s: %w", c.Address, err)
+	}
+	for _, series := range families[name].GetMetric() {
+		sum += series.GetCounter().GetValue()
+	}
+	return sum, nil
+}
+
+func (c Client) fetchPath(ctx context.Context, path string) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+c.Address+path, nil)
 	if err != nil {
 		return nil, err
 	}

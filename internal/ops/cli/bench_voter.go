@@ -91,6 +91,7 @@ func newBenchVoterCommand() *cobra.Command {
 		}
 		err = printResult(command, cost, func(output io.Writer) {
 			fmt.Fprintf(output, "CPU time\t%.1f us per payment, %.2f s in all\n", cost.CPUPerPayment, cost.CPUSeconds)
+			fmt.Fprintf(output, "executed\t%d payments\n", cost.Operations)
 			fmt.Fprintf(output, "peak memory\t%.0f MB\n", float64(cost.PeakMemoryBytes)/1e6)
 			fmt.Fprintf(output, "votes\t%d, at most %.2f s behind the recording\n", cost.Votes, cost.MaxDelaySeconds)
 			writeStreamSummary(output, cost.Stream)

@@ -122,10 +122,10 @@ type ProposalOptions struct {
 	// at light load. It is off because voters use 10% more, and a batch takes five more hops. Turn it on
 	// where one core per host limits the leader. See journal/votes-through-the-tree.md.
 	VotesThroughTree bool
-	// KeepsSharedTerms stops a node that leads several partitions from handing one over within a slot. It is off
-	// because one host then limits them all. The voter benchmark's recorder, which must lead every partition, turns
-	// it on. See journal/leader-cycles.md.
-	KeepsSharedTerms bool
+	// KeepsTerms stops a leader from handing over within a slot. It is off because a slow or shared host then limits
+	// its partitions. The voter benchmark's recorder, whose other members cannot lead, turns it on. That saves it a
+	// stall of 3 s for each handover. See journal/voter-gate.md.
+	KeepsTerms bool
 	// BroadcastRoundTripPerMember, times the number of members, is the round trip time
 	// from which a voter sends its votes to every member. With 0 it always sends them
 	// to the leader only. See docs/internals/consensus.md#distant-committees.

@@ -92,11 +92,14 @@ func (l *leadership) listLeaderChoices(rules *termRules) []protocol.MemberIndex 
 	if rules.mustEnd {
 		return rules.listSuccessors()
 	}
+	if l.config.Proposals.KeepsTerms {
+		return nil
+	}
 	otherTips, mustResign := l.listConcurrentTips(rules), l.resigning || l.isHandoverDue()
 	leadsLowerPartition := slices.ContainsFunc(otherTips, func(tip *protocol.Header) bool {
 		return tip.Partition < l.config.Partition && tip.Leadership.Leader == l.committee.self
 	})
-	prefersHandover := l.isGCImminent || leadsLowerPartition && !l.config.Proposals.KeepsSharedTerms
+	prefersHandover := l.isGCImminent || leadsLowerPartition
 	if !mustResign && (!prefersHandover || l.ownBatchCount < minTermBatches) {
 		return nil
 	}

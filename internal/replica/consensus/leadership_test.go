@@ -179,6 +179,28 @@ func TestLeaderHandsOverBeforeAGarbageCollection(t *testing.T) {
 	require.Equal(t, timeoutCount, c.countTimeouts())
 }
 
+func TestLeaderThatKeepsTermsNeverHandsOverWithinASlot(t *testing.T) {
+	t.Parallel()
+	c := newCluster(1, 16, 0)
+	c.changeEpochs(func(record *protocol.EpochRecord) { record.LeaderTerm = 10 * time.Minute })
+	startCluster(t, c)
+	c.runFor(3 * time.Second)
+	leader := c.findLeader()
+	leader.machine.config.Proposals.KeepsTerms = true
+
+	leader.machine.SetGCForecast(GCImminent)
+	c.runFor(2 * time.Second)
+	require.Equal(t, leader.index, c.findLeader().index, "before a garbage collection")
+
+	leader.machine.ResignLeadership()
+	c.runFor(2 * time.Second)
+	require.Equal(t, leader.index, c.findLeader().index, "after a slow batch")
+
+	leader.machine.config.Proposals.KeepsTerms = false
+	c.runFor(2 * time.Second)
+	require.NotEqual(t, leader.index, c.findLeader().index)
+}
+
 func TestWithdrawnLeaderIsWipedWithoutATimeout(t *testing.T) {
 	t.Parallel()
 	for _, memberCount := range []int{4, 16} {
