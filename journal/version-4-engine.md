@@ -35,6 +35,41 @@ The replica's 178 tests, run once with a genesis of version 4, and the process t
 - Every checkpoint of a chain with records queued a comparison of its unchanged map. That took about 0.6 us per payment (one profile on a busy machine),
   half of it in one task of the event loop. Only a changed root is queued now.
 
+## Review
+
+A model that had not written the engine read it against P2 and P3. All figures are measured, in virtual time.
+
+**A repaired chain could stay refused forever.** A repair derives a checkpoint's unfinished record as the latest messages without a known ack, and knows
+only the acks in the batches that it replays. That is exact with one partition, which is all that the replica's tests have. With two, a newer message
+can have had its ack before the replay starts, while an older one to the other partition has none. The root then differed, and the repair refused the chain
+that it had just verified, to fetch the checkpoint. If every validator had failed that save, no peer had it, and no restart helped.
+`TestRepairedChainRunsAlthoughNoNodeHasItsRecord` failed with the chain refused on all four validators after 5 minutes.
+
+| Option | Result |
+|---|---|
+| Keep the chain running, and request a new checkpoint | Chosen. It needs no peer's copy, and the log is released after one more block. No request goes out while the streams have a gap. |
+| Search for the subset of messages with the certified root | Not built: the number of subsets grows exponentially with the partitions. |
+| Read the acks since the stored checkpoint | Not built: the log does not keep those batches for an idle chain. |
+
+My first test paid both recipients in one block, and passed. A record is ordered by destination, and that order happened to select the right messages.
+
+**The outbox that "never emptied" was no stall.** `TestDeliveryBacklogRefusesPaymentsOnlyWhileItDrains` sets `MaxBatchMessages` to 1. Version 3 rounds that up to a whole delivery,
+and drains about 155 messages/s. Version 4 takes exactly one for each batch, and drains 25/s. So its last 1,333 messages took 53 s, and the test waits 30 s.
+The same test now also runs on version 4, with a limit of 6.
+
+The other checks found nothing. The random tests were not kept, because they repeat the existing ones at greater length.
+
+| Check | Result |
+|---|---|
+| 150 seeds of overlapping faults on one node: failed saves, damaged pages and tables, a hung store, crashes, requested checkpoints, no snapshots from peers | Every store was intact, and every balance and record as expected. |
+| 300 simulator seeds with 2 or 3 partitions, a sparse load, and mostly failed saves | No violation. Every chain was saved again without a further operation. |
+| The second execution of a batch, `isLatestVersion`, the order of fetches and saves, and the lock that a stream message holds | Read only. I found no fault. |
+
+Two delays of P3 remain. Neither lets a node answer or sign from a wrong state, because memory still has the certified one.
+
+- A chain whose save has failed stops only when the store's loop runs the next callback, as after a real write.
+- A partition notices that another has failed the shared store at its next commit. Until then it serves reads, and can vote for that one batch.
+
 ## CPU time of a voter
 
 The gate is 40% less than 0e0bb7a at 30,000 payments/s. **These runs do not show it, and they do not compare equal loads.**
