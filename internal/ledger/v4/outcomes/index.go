@@ -2,6 +2,7 @@ package outcomes
 
 import (
 	"hash/maphash"
+	"iter"
 	"maps"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -15,9 +16,6 @@ type index struct {
 	// seed is random, because clients choose the keys. No result depends on it.
 	seed   maphash.Seed
 	tables map[bucket]*table
-	// recent is the table of recentBucket, or nil.
-	recent       *table
-	recentBucket bucket
 }
 
 // bucket is the timestamp of an operation ID in units of v4.OutcomeBucketInterval.
@@ -50,20 +48,44 @@ func (x *index) hashKey(encodedKey []byte) uint64 {
 	return maphash.Bytes(x.seed, encodedKey)&^offsetMask | 1<<offsetBits
 }
 
-// insertEntry needs ascending offsets.
-func (x *index) insertEntry(key bucket, hash, offset uint64) {
-	if x.recent == nil || x.recentBucket != key {
-		if x.tables[key] == nil {
-			x.tables[key] = &table{slots: make([]uint64, minSlotCount)}
+// entry is an outcome as the index takes it.
+type entry struct {
+	bucket       bucket
+	hash, offset uint64
+}
+
+// insertEntries needs ascending offsets. It grows each table at most once.
+func (x *index) insertEntries(entries []entry) {
+	for run := range iterateRuns(entries) {
+		t := x.tables[run[0].bucket]
+		if t == nil {
+			t = &table{}
+			x.tables[run[0].bucket] = t
 		}
-		x.recent, x.recentBucket = x.tables[key], key
+		t.count += len(run)
 	}
-	t := x.recent
-	if t.count++; 4*t.count > 3*len(t.slots) {
-		t.doubleSlots()
+	for run := range iterateRuns(entries) {
+		t := x.tables[run[0].bucket]
+		t.reserveSlots()
+		for index := range run {
+			t.insertSlot(run[index].hash | run[index].offset&offsetMask)
+		}
+		t.highestOffset = run[len(run)-1].offset
 	}
-	t.insertSlot(hash | offset&offsetMask)
-	t.highestOffset = offset
+}
+
+// iterateRuns yields the longest sequences of consecutive entries with the same bucket.
+func iterateRuns(entries []entry) iter.Seq[[]entry] {
+	return func(yield func([]entry) bool) {
+		for start, end := 0, 0; start < len(entries); start = end {
+			for end < len(entries) && entries[end].bucket == entries[start].bucket {
+				end++
+			}
+			if !yield(entries[start:end]) {
+				return
+			}
+		}
+	}
 }
 
 func (t *table) getHome(slot uint64) int {
@@ -78,9 +100,17 @@ func (t *table) insertSlot(slot uint64) {
 	t.slots[position] = slot
 }
 
-func (t *table) doubleSlots() {
+// reserveSlots makes room for t.count entries.
+func (t *table) reserveSlots() {
 	previous := t.slots
-	t.slots = make([]uint64, 2*len(previous))
+	if 4*t.count <= 3*len(previous) {
+		return
+	}
+	slotCount := minSlotCount
+	for 4*t.count > 3*slotCount {
+		slotCount *= 2
+	}
+	t.slots = make([]uint64, slotCount)
 	for _, slot := range previous {
 		if slot != 0 {
 			t.insertSlot(slot)
@@ -107,5 +137,4 @@ func (x *index) hasMatch(key bucket, hash uint64, isMatch func(offset uint64) bo
 // dropBefore removes the tables whose entries are all below offset.
 func (x *index) dropBefore(offset uint64) {
 	maps.DeleteFunc(x.tables, func(_ bucket, t *table) bool { return t.highestOffset < offset })
-	x.recent = nil
 }

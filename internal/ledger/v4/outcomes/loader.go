@@ -19,6 +19,10 @@ var ErrInvalidData = errors.New("invalid outcome log data")
 // Peers must agree on it, but no hash depends on it.
 const pieceSegments = 64
 
+// indexBatchEntries is the number of outcomes that a Loader decodes before it indexes them: several buckets
+// of a busy partition, so that most tables are allocated once, at their final size.
+const indexBatchEntries = 1 << 17
+
 // Piece is the segments with indexes from Start up to End, which a joiner verifies together.
 type Piece struct{ Start, End uint64 }
 
@@ -129,30 +133,38 @@ func (l *Loader) Finish() (*Log, error) {
 			offset -= uint64(len(data))
 		}
 	}
+	var entries []entry
 	for _, piece := range l.loaded {
 		for _, data := range piece.segments {
-			if err := log.indexSegment(offset, data); err != nil {
+			var err error
+			if entries, err = log.appendSegment(entries, offset, data); err != nil {
 				return nil, err
 			}
 			offset += uint64(len(data))
+			if len(entries) >= indexBatchEntries {
+				log.index.insertEntries(entries)
+				entries = entries[:0]
+			}
 		}
 	}
+	log.index.insertEntries(entries)
 	return log, nil
 }
 
-func (l *Log) indexSegment(offset uint64, data []byte) error {
-	reader, indexed := codec.NewReader(data), segment{offset: offset, data: data}
-	indexed.Decode(reader)
+// appendSegment adds a segment to l, and appends its index entries to entries.
+func (l *Log) appendSegment(entries []entry, offset uint64, data []byte) ([]entry, error) {
+	reader, added := codec.NewReader(data), segment{offset: offset, data: data}
+	added.Decode(reader)
 	var outcome v4.Outcome
 	for reader.Remaining() > 0 {
 		start := reader.Offset()
 		outcome.OutcomeKey.Decode(reader)
-		l.index.insertEntry(getBucket(outcome.ID), l.index.hashKey(reader.SliceFrom(start)), offset+uint64(start))
+		entries = append(entries, entry{getBucket(outcome.ID), l.index.hashKey(reader.SliceFrom(start)), offset + uint64(start)})
 		outcome.DecodeValue(reader)
 	}
 	if err := reader.Finish(); err != nil {
-		return fmt.Errorf("certified outcome segment of batch %d: %w", indexed.Height, err)
+		return nil, fmt.Errorf("certified outcome segment of batch %d: %w", added.Height, err)
 	}
-	l.segments = append(l.segments, indexed)
-	return nil
+	l.segments = append(l.segments, added)
+	return entries, nil
 }

@@ -73,13 +73,8 @@ type Update struct {
 	// data is the new segment, which exists only if it has entries.
 	data    []byte
 	header  v4.SegmentHeader
-	entries []pendingEntry
+	entries []entry
 	leaf    v4.Hash
-}
-
-type pendingEntry struct {
-	bucket       bucket
-	hash, offset uint64
 }
 
 // Start begins the change of log by the batch at header, after which the segments before coveredFrom have expired.
@@ -99,7 +94,7 @@ func (u *Update) AddOutcome(outcome *v4.Outcome) {
 	u.data = outcome.OutcomeKey.AppendTo(u.data)
 	hash := u.log.index.hashKey(u.data[start:])
 	u.data = outcome.AppendValue(u.data)
-	u.entries = append(u.entries, pendingEntry{getBucket(outcome.ID), hash, u.base.Segments.Bytes + uint64(start)})
+	u.entries = append(u.entries, entry{getBucket(outcome.ID), hash, u.base.Segments.Bytes + uint64(start)})
 }
 
 // Finish returns the state of the log after the batch.
@@ -126,9 +121,7 @@ func (l *Log) Commit(update *Update) (data []byte) {
 		data = slices.Clone(update.data)
 		l.segments = append(l.segments, segment{update.header, l.state.Segments.Bytes, data})
 		l.tree.AppendLeaves([]v4.Hash{update.leaf})
-		for _, entry := range update.entries {
-			l.index.insertEntry(entry.bucket, entry.hash, entry.offset)
-		}
+		l.index.insertEntries(update.entries)
 	}
 	expiredCount := int(update.state.ExpiredCount - l.state.ExpiredCount)
 	l.state = update.state
