@@ -48,6 +48,10 @@ var (
 	batchVerifiers = sync.Pool{New: func() any { return ed25519.NewBatchVerifier() }}
 )
 
+// maxExpandedVotes is the largest group of votes that is verified with the members' tables. The library ignores
+// them in a larger one, which normally has the votes of several certificates and so repeats its keys.
+const maxExpandedVotes = 93
+
 type ed25519Scheme struct {
 	isKeyRejected func(PublicKey) bool
 	// memberKeys maps each committee key to its *ed25519.ExpandedPublicKey, a table of 1.5 KB.
@@ -109,7 +113,7 @@ func (s *ed25519Scheme) verifyCombined(checks []SignatureCheck) bool {
 			return false
 		}
 	}
-	if _, areVotes := s.findMemberKey(checks[0].Key); areVotes {
+	if _, areVotes := s.findMemberKey(checks[0].Key); areVotes && len(checks) <= maxExpandedVotes {
 		return s.verifyWithExpandedKeys(checks)
 	}
 	return verifyGroup(checks, &ownerKeys)

@@ -12,36 +12,49 @@ import (
 // coefficientBytes makes an invalid group pass with a probability of 2^-128.
 const coefficientBytes = 16
 
-var groupEquations = sync.Pool{New: func() any { return new(groupEquation) }}
+var groupEquations = sync.Pool{New: func() any { return &groupEquation{keyTerms: map[PublicKey]int{}} }}
 
 // groupEquation holds the terms of the cofactored batch equation of ZIP-215,
 //
 //	[8](sum [z]R + sum [z*k]A - [sum z*S]B) = 0,
 //
 // for signatures (R, S) with keys A, challenges k and secret random coefficients z. The library's
-// batch verifier evaluates the same equation, but accepts a decompressed key only with a table of 1.5 KB.
+// batch verifier evaluates the same equation, but accepts a decompressed key only with a table of 1.5 KB,
+// and has a term [z*k]A for each signature. Here the signatures of one key share that term.
 type groupEquation struct {
 	points       []*curve.EdwardsPoint
 	scalars      []*scalar.Scalar
 	coefficients []byte
+	// keyTerms maps each key to the index of its term.
+	keyTerms map[PublicKey]int
 }
 
 // verifyGroup reports whether every check passes under the ZIP-215 rules.
 func verifyGroup(checks []SignatureCheck, keys *keyCache) bool {
 	equation := groupEquations.Get().(*groupEquation)
 	defer groupEquations.Put(equation)
-	termCount := 1 + 2*len(checks)
-	equation.reserveTerms(termCount)
-	points, scalars := equation.points[:termCount], equation.scalars[:termCount]
+	equation.reserveTerms(1 + 2*len(checks))
+	clear(equation.keyTerms)
+	points, scalars := equation.points, equation.scalars
 	coefficients := equation.coefficients[:coefficientBytes*len(checks)]
 	_, _ = rand.Read(coefficients) // It never returns an error.
 
 	points[0].Neg(curve.ED25519_BASEPOINT_POINT)
 	responseSum := scalars[0].Zero()
+	termCount := 1 + len(checks)
 	for index := range checks {
-		check, commitmentTerm, keyTerm := &checks[index], 1+2*index, 2+2*index
-		var response scalar.Scalar
-		if !scalar.ScMinimalVartime(check.Signature[curve.CompressedPointSize:]) || !keys.decompressKey(points[keyTerm], check.Key) {
+		check, commitmentTerm := &checks[index], 1+index
+		keyTerm, hasKeyTerm := equation.keyTerms[check.Key]
+		if !hasKeyTerm {
+			keyTerm = termCount
+			termCount++
+			equation.keyTerms[check.Key] = keyTerm
+			scalars[keyTerm].Zero()
+			if !keys.decompressKey(points[keyTerm], check.Key) {
+				return false
+			}
+		}
+		if !scalar.ScMinimalVartime(check.Signature[curve.CompressedPointSize:]) {
 			return false
 		}
 		if _, err := points[commitmentTerm].SetCompressedY((*curve.CompressedEdwardsY)(check.Signature[:])); err != nil {
@@ -49,15 +62,16 @@ func verifyGroup(checks []SignatureCheck, keys *keyCache) bool {
 		}
 		var coefficient [scalar.ScalarSize]byte
 		copy(coefficient[:coefficientBytes], coefficients[coefficientBytes*index:])
-		challenge := computeChallenge(check)
+		challengeHash := computeChallenge(check)
+		var response, challenge scalar.Scalar
 		// These setters fail only for an input of another length.
 		_, _ = response.SetBits(check.Signature[curve.CompressedPointSize:])
 		_, _ = scalars[commitmentTerm].SetBits(coefficient[:])
-		_, _ = scalars[keyTerm].SetBytesModOrderWide(challenge[:])
-		scalars[keyTerm].Mul(scalars[keyTerm], scalars[commitmentTerm])
+		_, _ = challenge.SetBytesModOrderWide(challengeHash[:])
+		scalars[keyTerm].Add(scalars[keyTerm], challenge.Mul(&challenge, scalars[commitmentTerm]))
 		responseSum.Add(responseSum, response.Mul(&response, scalars[commitmentTerm]))
 	}
-	return curve.NewEdwardsPoint().MultiscalarMulVartime(scalars, points).IsSmallOrder()
+	return curve.NewEdwardsPoint().MultiscalarMulVartime(scalars[:termCount], points[:termCount]).IsSmallOrder()
 }
 
 func (e *groupEquation) reserveTerms(termCount int) {

@@ -62,6 +62,23 @@ func TestGroupRejectsUnreducedAndCancellingResponses(t *testing.T) {
 	require.False(t, verifyGroup(cancelling, new(keyCache)))
 }
 
+func TestGroupWithRepeatedKeysFailsWithAnyAlteredBitOrExchangedSignatures(t *testing.T) {
+	random, signed := rand.New(rand.NewPCG(3, 0)), make([]SignatureCheck, 240)
+	for index := range signed {
+		signer, digest := NewSigner(Hash{byte(index % 4)}), Hash{byte(index)}
+		signed[index] = SignatureCheck{Key: signer.PublicKey(), Digest: digest, Signature: signer.Sign(digest)}
+	}
+	for range 40 {
+		group := slices.Clone(signed[:5+random.IntN(len(signed)-4)])
+		require.True(t, verifyGroup(group, new(keyCache)))
+		exchanged, index := slices.Clone(group), random.IntN(len(group)-4)
+		exchanged[index].Signature, exchanged[index+4].Signature = group[index+4].Signature, group[index].Signature
+		require.False(t, verifyGroup(exchanged, new(keyCache)))
+		flipRandomBit(random, &group[random.IntN(len(group))])
+		require.False(t, verifyGroup(group, new(keyCache)))
+	}
+}
+
 func TestGroupAgreesWithTheLibraryOnSmallOrderAndNonCanonicalPoints(t *testing.T) {
 	var encodings []PublicKey
 	for _, point := range curve.EIGHT_TORSION {

@@ -81,13 +81,25 @@ func (v *Verifier) VerifyCertificate(certificate *Certificate) error {
 // VerifyOldCertificate is VerifyCertificate, except that it does not cache the
 // result, so that reading history cannot evict the certificates of recent batches.
 func (v *Verifier) VerifyOldCertificate(certificate *Certificate) error {
-	if err := v.CheckBatchRetained(&certificate.Header); err != nil {
-		return err
+	return v.VerifyOldCertificates([]*Certificate{certificate})
+}
+
+// VerifyOldCertificates is VerifyOldCertificate for each of certificates, and returns the error of
+// one that fails. It verifies their votes together, which takes less than half of the time.
+func (v *Verifier) VerifyOldCertificates(certificates []*Certificate) error {
+	var group voteGroup
+	for _, certificate := range certificates {
+		if err := v.CheckBatchRetained(&certificate.Header); err != nil {
+			return err
+		}
+		if v.verified.containsHash(computeCertificateHash(certificate)) {
+			continue
+		}
+		if err := v.addVotes(&group, certificate, PhaseCommit, certificate.Header.ComputeHash()); err != nil {
+			return err
+		}
 	}
-	if v.verified.containsHash(computeCertificateHash(certificate)) {
-		return nil
-	}
-	return v.verifyVotes(certificate, PhaseCommit)
+	return group.verifyChecks()
 }
 
 // VerifyLock checks a prepare certificate.
@@ -125,10 +137,17 @@ func (v *Verifier) verifyVotes(certificate *Certificate, phase Phase) error {
 
 // verifyVotesForHash needs only the network and the position from the header of a commit certificate.
 func (v *Verifier) verifyVotesForHash(certificate *Certificate, phase Phase, headerHash Hash) error {
-	header := &certificate.Header
-	newError := func(cause string) error {
-		return fmt.Errorf("%w: batch %d of partition %d %s", ErrInvalidCertificate, header.Height, header.Partition, cause)
+	var group voteGroup
+	if err := v.addVotes(&group, certificate, phase, headerHash); err != nil {
+		return err
 	}
+	return group.verifyChecks()
+}
+
+// addVotes checks all of certificate but its signatures, which it adds to group.
+func (v *Verifier) addVotes(group *voteGroup, certificate *Certificate, phase Phase, headerHash Hash) error {
+	header := &certificate.Header
+	newError := func(cause string) error { return newCertificateError(header, cause) }
 	switch {
 	case header.Network != v.network.ID || int(header.Partition) >= v.network.PartitionCount:
 		return newError("belongs to another network")
@@ -147,19 +166,18 @@ func (v *Verifier) verifyVotesForHash(certificate *Certificate, phase Phase, hea
 	if !certificate.HasEnoughVotes(record) {
 		return newError("has no quorum")
 	}
-	checks := make([]SignatureCheck, len(certificate.Votes))
+	if err := group.startCertificate(record.SelectScheme(v.scheme), certificate); err != nil {
+		return err
+	}
 	for index, vote := range certificate.Votes {
 		if int(vote.Member) >= len(record.Members) || index > 0 && vote.Member <= certificate.Votes[index-1].Member {
 			return newError("has an unknown or repeated voter")
 		}
-		checks[index] = SignatureCheck{
+		group.checks = append(group.checks, SignatureCheck{
 			Key: record.Members[vote.Member].Key, Signature: vote.Signature,
 			Digest: ComputeVoteDigest(header.Network, header.Epoch, header.Partition, header.Height,
 				certificate.Round, phase, headerHash, vote.Excluded),
-		}
-	}
-	if allValid, _ := record.SelectScheme(v.scheme).VerifyBatch(checks); !allValid {
-		return newError("has an invalid signature")
+		})
 	}
 	return nil
 }

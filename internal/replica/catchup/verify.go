@@ -19,6 +19,8 @@ var ErrBeforeTrustRoot = errors.New("the epoch is before the trust root")
 func (c *Config) VerifyResponse(response *Response, ancestors HeaderChain) ([]*protocol.Certificate, error) {
 	linkedCount := 0
 	certificates := make([]*protocol.Certificate, len(response.Batches))
+	// unverified has the certificates whose votes are verified together, when the loop reaches the last batch.
+	var unverified []*protocol.Certificate
 	for index, batch := range response.Batches {
 		certificate, err := codec.Decode[protocol.Certificate](slices.Clone(batch.Certificate)) // It outlives the payload.
 		if err != nil {
@@ -41,6 +43,9 @@ func (c *Config) VerifyResponse(response *Response, ancestors HeaderChain) ([]*p
 			return nil, fmt.Errorf("%w: fetched batch %d is not an ancestor of batch %d", protocol.ErrInvalidCertificate, height, ancestors.Anchor.Height)
 		}
 		if c.Archive || index == len(certificates)-1 {
+			if err := c.Verifier.VerifyOldCertificates(unverified); err != nil {
+				return nil, err
+			}
 			if c.Verifier.IsBeforeTrustRoot(header.Epoch) {
 				if linkedCount > 0 && !c.Archive {
 					return certificates[:linkedCount], nil
@@ -52,9 +57,7 @@ func (c *Config) VerifyResponse(response *Response, ancestors HeaderChain) ([]*p
 			}
 		} else if !c.Verifier.IsBeforeTrustRoot(header.Epoch) {
 			// Only parent hashes can authenticate a batch that precedes the trust root.
-			if err := c.Verifier.VerifyOldCertificate(certificate); err != nil {
-				return nil, err
-			}
+			unverified = append(unverified, certificate)
 		}
 	}
 	return certificates, nil

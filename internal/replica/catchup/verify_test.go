@@ -31,15 +31,15 @@ func TestRetiredCommitteeCannotAuthenticateBatchOfLaterEpoch(t *testing.T) {
 func TestEveryFetchedBatchNeedsItsOwnVotes(t *testing.T) {
 	committee := protocoltest.NewCommittee(4, 1)
 	config := &Config{Verifier: committee.NewVerifier(t)}
-	verifyWithoutVotes := func(unsignedHeight protocol.BatchHeight) error {
+	verifyAltered := func(alteredHeight protocol.BatchHeight, alter func(*protocol.Certificate)) error {
 		response, header := &Response{From: 10}, protocol.Header{Height: 10, ReplayFrom: 1}
 		for ; header.Height <= 13; header.Height++ {
 			if header.Height == 12 {
 				header.Timestamp = header.Timestamp.Add(committee.Network.SavepointInterval)
 			}
 			batch := committee.CertifyBatch(header, &protocol.Body{})
-			if header.Height == unsignedHeight {
-				batch.Certificate.Votes = nil
+			if header.Height == alteredHeight {
+				alter(batch.Certificate)
 			}
 			header.Parent = batch.Certificate.Header.ComputeHash()
 			response.Batches = append(response.Batches, Batch{codec.Encode(batch.Certificate), batch.Summary.Encoded})
@@ -47,8 +47,13 @@ func TestEveryFetchedBatchNeedsItsOwnVotes(t *testing.T) {
 		_, err := config.VerifyResponse(response, HeaderChain{})
 		return err
 	}
-	require.NoError(t, verifyWithoutVotes(0))
+	removeVotes := func(certificate *protocol.Certificate) { certificate.Votes = nil }
+	forgeVote := func(certificate *protocol.Certificate) {
+		certificate.Votes[1].Signature = certificate.Votes[0].Signature
+	}
+	require.NoError(t, verifyAltered(0, nil))
 	for height := protocol.BatchHeight(10); height <= 13; height++ {
-		require.ErrorIs(t, verifyWithoutVotes(height), protocol.ErrInvalidCertificate, height)
+		require.ErrorIs(t, verifyAltered(height, removeVotes), protocol.ErrInvalidCertificate, height)
+		require.ErrorIs(t, verifyAltered(height, forgeVote), protocol.ErrInvalidCertificate, height)
 	}
 }
