@@ -97,7 +97,7 @@ func (o *Outcome) Decode(reader *codec.Reader) {
 
 // DecodeValue reads a value written by AppendValue for the key that o has. It reuses the memory of o.Targets.
 func (o *Outcome) DecodeValue(reader *codec.Reader) {
-	*o = Outcome{OutcomeKey: o.OutcomeKey, Chain: o.Payer, Targets: o.Targets[:0]}
+	o.Chain, o.Targets = o.Payer, o.Targets[:0]
 	if o.Kind == OutcomeExecuted {
 		if o.Result = protocol.Result(reader.ReadUint8()); !o.Result.IsValid() {
 			reader.Failf("outcome has the unknown result %d", o.Result)
@@ -105,6 +105,7 @@ func (o *Outcome) DecodeValue(reader *codec.Reader) {
 		reader.ReadFixed(o.ShortDigest[:])
 	} else {
 		o.Chain = protocol.ChainID(reader.ReadUvarint())
+		o.Result, o.ShortDigest = 0, [ShortDigestBytes]byte{}
 	}
 	o.BlockHeight = protocol.BlockHeight(reader.ReadUvarint())
 	for range reader.ReadCount(protocol.MaxPartitions) {
