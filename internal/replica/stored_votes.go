@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -83,23 +84,37 @@ func (c *storedVoteChecker) continueCheck() {
 
 // findForgedBatches blocks. Votes of an epoch after the latest, and of a discarded batch, cannot be checked.
 func (c *storedVoteChecker) findForgedBatches(heights protocol.BatchRange) (forged, deferred protocol.BatchRanges, readBytes int, err error) {
+	var certificates []*protocol.Certificate
+	var decodedHeights []protocol.BatchHeight
 	for height := heights.First; height <= heights.Last; height++ {
 		err := c.config.Log.VisitBatch(height, func(batch storage.LoggedBatch) error {
 			readBytes += len(batch.Certificate) + len(batch.Body)
-			certificate, err := codec.Decode[protocol.Certificate](batch.Certificate)
-			if err == nil {
-				err = c.config.Verifier.VerifyStoredVotes(certificate)
-			}
-			switch isUnknown := errors.Is(err, protocol.ErrUnknownEpoch); {
-			case isUnknown && c.config.Verifier.IsBeforeTrustRoot(certificate.Header.Epoch):
-				deferred = deferred.Union(protocol.NewBatchRanges(height, height))
-			case err != nil && !isUnknown && !errors.Is(err, protocol.ErrDiscardedBatch):
+			certificate, err := codec.Decode[protocol.Certificate](slices.Clone(batch.Certificate)) // It outlives the visit.
+			if err != nil {
 				forged = forged.Union(protocol.NewBatchRanges(height, height))
+			} else {
+				certificates, decodedHeights = append(certificates, certificate), append(decodedHeights, height)
 			}
 			return nil
 		})
 		if err != nil {
 			return nil, nil, 0, err
+		}
+	}
+	isBeforeTrustRoot := func(certificate *protocol.Certificate) bool {
+		return c.config.Verifier.IsBeforeTrustRoot(certificate.Header.Epoch)
+	}
+	if !slices.ContainsFunc(certificates, isBeforeTrustRoot) && c.config.Verifier.VerifyOldCertificates(certificates) == nil {
+		return forged, nil, readBytes, nil
+	}
+	for index, certificate := range certificates {
+		batch := protocol.NewBatchRanges(decodedHeights[index], decodedHeights[index])
+		err := c.config.Verifier.VerifyStoredVotes(certificate)
+		switch isUnknown := errors.Is(err, protocol.ErrUnknownEpoch); {
+		case isUnknown && isBeforeTrustRoot(certificate):
+			deferred = deferred.Union(batch)
+		case err != nil && !isUnknown && !errors.Is(err, protocol.ErrDiscardedBatch):
+			forged = forged.Union(batch)
 		}
 	}
 	return forged, deferred, readBytes, nil
