@@ -69,10 +69,21 @@ From these two points a batch takes about 35 ms plus 36 us per operation, where 
 
 ## What stands in the way
 
-1. **One leader with a stalled write ended the trial at 70,000/s.** Its partition certified three batches in 6 s, all in round 0, and nobody deposed it. The slowest 1% of batches
-   waited for that leader's certificate write. The handover of a slow leader did not act within those 6 s, and I have not found out why.
-2. **At 30,000/s the tail is not in the batches.** The slowest 1% of them took 108 ms, but the slowest 1% of payments took 2,181 ms. Of that, 320 ms passed in the load generator and 1,499 ms
-   between a certificate and the client's result. So either entry nodes lag or the generator's own VM stalls. The report does not record that host's time, and must before this can be decided.
-   0e0bb7a showed similar spikes.
+1. **One leader with stalled writes ended the trial at 70,000/s.** Its partition certified three batches in 6 s, and its certificate writes took 4.3 s of that. A round change then
+   deposed it, after about 1.5 s. Slow steps triple the round timeout, a leader does not judge the first two batches of its term, and its resignation waits for the stalled write.
+   [In virtual time](bugs/stalled-leader-keeps-its-term.md), such a term takes 4.5 s, and 1.35 s with a trial fix that is not committed.
+2. **At 30,000/s the tail is not in the batches, and the load generator's process is at least part of it.** The slowest 1% of batches took 108 ms, but the slowest 1% of payments took 2,181 ms. Of that, 320 ms
+   passed before the submission and 1,499 ms between a certificate and the client's result. The p99 rose to 2 to 3 s about every 10 to 20 s.
+
+   | Evidence from the runs with one joiner and with a restart | Conclusion |
+   |---|---|
+   | In 19 and 6 samples, at least 3,000 due payments were not submitted yet, and up to 32,000. That lower bound is the due payments, less those pending and those settled by the end of that second. By its contract the client blocks only at a million pending ones, and there were at most 68,264 with one joiner. | The generator fell behind by up to 1 s or more, without backpressure from the nodes. |
+   | With one joiner, the median second with a p99 above 1 s had 156 batches and a largest lag of 0 ms. The median one with a p99 under 0.5 s had 148 batches and 72 ms. | Entry nodes did not lag in applying batches. The lag does not cover their API. |
+   | The same process takes a sample every second. Only four gaps exceeded 1.1 s, and the longest was 1.8 s. | It was slowed, and rarely paused as a whole. |
+   | It used 107 us of CPU time per payment, or 3.2 of 8 cores. At 70,000/s it used 62 us, and the p99 stayed under 0.8 s for 30 s. | The rate alone does not cause the spikes. |
+   | 0e0bb7a's run has 9 samples with such a backlog. | The cause is not in version 4. |
+
+   The data **cannot tell a crowded host from a fault in the client or the generator**, such as a contended lock or garbage collections. The fourth row favours the host. All profiles are of validators,
+   from the first seconds of the load. The report needs the generator's stolen time and collections in each second, and its profile during a spike. Until then, these p99 figures are only upper bounds for the network.
 3. **The fixed part of a batch is now most of it.** A payment takes five to six batch periods, so a p50 of 100 ms needs batches near their limit of 18 ms. Building ahead would save only the 4 ms of the build.
 4. **The joiner's CPU time**, on VMs that have little more than two cores left.
