@@ -45,10 +45,13 @@ type messageKey struct {
 	leg               uint16
 	kind              protocol.MessageKind
 	hasFinalRecipient bool
+	finalRecipient    protocol.ChainID
 }
 
 func getMessageKey(message *protocol.Message) messageKey {
-	return messageKey{message.Sender, message.Recipient, message.Amount, message.Leg, message.Kind, message.HasFinalRecipient}
+	return messageKey{
+		message.Sender, message.Recipient, message.Amount, message.Leg, message.Kind, message.HasFinalRecipient, message.FinalRecipient,
+	}
 }
 
 // route is what Evidence keeps of an outgoing message. Its Sequence is 0 if the proof lacks it.
