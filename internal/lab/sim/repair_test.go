@@ -33,8 +33,21 @@ func TestChainStoppedAcrossManyCheckpointsIsRepairedFromTheLocalLog(t *testing.T
 // so no node can derive that record, and no peer has it.
 func TestRepairedChainRunsAlthoughNoNodeHasItsRecord(t *testing.T) {
 	t.Parallel()
+	requireRepairWithoutRecord(t, false)
+}
+
+// An archive has no vote, but the leader must follow its request for a checkpoint.
+func TestArchiveSavesARepairedChainWithoutItsRecord(t *testing.T) {
+	t.Parallel()
+	requireRepairWithoutRecord(t, true)
+}
+
+// requireRepairWithoutRecord fails the save on the archive alone if isOnArchive is set, and otherwise on every validator.
+func requireRepairWithoutRecord(t *testing.T, isOnArchive bool) {
 	const payer = 1
-	s := launchVersion4(t, *firstSeed, func(*scenario) {})
+	s := launchVersion4(t, *firstSeed, func(chosen *scenario) { chosen.hasArchive = isOnArchive })
+	faultyNodes := s.listNodes(func(n *node) bool { return n.Archive == isOnArchive })
+	require.NotEmpty(t, faultyNodes)
 	partition, remoteRecipient, localRecipient := s.network.PartitionOf(payer), s.findRemoteRecipient(payer), protocol.ChainID(payer+1)
 	for s.network.PartitionOf(localRecipient) != partition {
 		localRecipient++
@@ -49,20 +62,20 @@ func TestRepairedChainRunsAlthoughNoNodeHasItsRecord(t *testing.T) {
 	}
 	submitPayment(remoteRecipient)
 	submitPayment(localRecipient)
-	for _, n := range s.nodes {
+	for _, n := range faultyNodes {
 		n.faults.Set(fault.Settings{FailWrites: fault.Rule{Probability: 1, Chain: new(protocol.ChainID(payer))}})
 	}
 	submitPayment(localRecipient)
 	countUnsaved := func() (count int) {
-		for _, n := range s.nodes {
+		for _, n := range faultyNodes {
 			savepoints := n.process.listSavepoints(partition)
 			count += len(savepoints[len(savepoints)-1].Unsaved)
 		}
 		return count
 	}
-	require.Equal(t, len(s.nodes), countUnsaved())
+	require.Equal(t, len(faultyNodes), countUnsaved())
 
-	for _, n := range s.nodes {
+	for _, n := range faultyNodes {
 		n.faults.Set(fault.Settings{})
 		s.crashNode(n)
 		s.startNode(n)

@@ -343,6 +343,11 @@ func TestOutcomesTraceARelayedPaymentWithinOnePartition(t *testing.T) {
 		credit, sendTime := n.findFirstCredit(transfer)
 		hop := n.requireDelivery(deliveryForwarded, credit, sendTime)
 		require.Equal(t, credit.Sequence+1, hop.CreditSequence, "the forward is the next message of the only stream")
+		var forward v4.Outcome
+		key := v4.OutcomeKey{Kind: v4.OutcomeForwarded, Payer: transfer.Chain, ID: transfer.ID}
+		_, found := n.getReplica(0, relay).Outcomes().FindOutcome(key, &forward)
+		require.True(t, found)
+		require.Equal(t, []v4.Target{{Recipient: recipient, First: hop.CreditSequence, Count: 1}}, forward.Targets)
 		credit.Sender, credit.Recipient, credit.Sequence, credit.HasFinalRecipient = relay, recipient, hop.CreditSequence, false
 		n.requireDelivery(expected, credit, hop.SendTime)
 	}
