@@ -47,3 +47,17 @@ Two random tests on four replicas in virtual time found nothing more after the f
 - No test ran on a processor without AVX-512, or cut the power of a real disk. The random tests keep unsynced writes at a restart.
 - The executor, the streams and the inbox's pages were outside this review. The swarm's shares, the flow control and the snapshot file were only read.
 - No test used a source that combines faults, or a savepoint's header near the limit of a message (256 partitions with full congestion lists).
+
+## A review of the fixes
+
+A model that had written none of them read the fixes above, the repair that requests a checkpoint, the links of a receipt, `moveList` and `readClocks`.
+It found no fault in the storage fixes. Each mutation and figure below was run (measured).
+
+| Subject | Result |
+|---|---|
+| Links of a receipt | **Defect, fixed.** They ignored a relayed credit's final recipient. So a forward to another chain, from another history with the same operation ID, showed the leg as credited. The test failed first. |
+| A repair on an archive | Sound: the leader follows an archive's request for a checkpoint. The new test fails without that request. |
+| A repair beside a gap in the streams | By reading: the chain runs, but can stay unsaved until the gap is filled, because the node neither requests a checkpoint nor fetches one. |
+| `TestRepairFetchesANewerCheckpointAndLeavesNoReplacedPage` | It compares the same pages, but its own helper now does the save. `TestVersion4FetchesAChainWithDamagedRecords` covers the saver: it fails if that ignores `surplusPages` in `SaveChain` or in `startWrite`. |
+| `TestOutcomesTraceARelayedPaymentWithinOnePartition` | **It had become weaker**, and passed with a wrong recipient in a forward's outcome. That assertion is back. |
+| The delivery backlog with a limit of 6 on version 4 | The assertions are the same, and the drain is as fast. After the load, version 3 drains 300 messages in 2.3 s, and version 4 drains 216 in 1.5 s. With a limit of 1, it drains 1,333 in 53 s and does not stall. |
