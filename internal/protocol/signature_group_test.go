@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	"github.com/stretchr/testify/require"
 )
@@ -60,6 +61,19 @@ func TestGroupRejectsUnreducedAndCancellingResponses(t *testing.T) {
 	addToResponse(&cancelling[0], big.NewInt(1))
 	addToResponse(&cancelling[1], big.NewInt(-1))
 	require.False(t, verifyGroup(cancelling, new(keyCache)))
+
+	// Both errors would cancel if the signatures of one key shared a coefficient.
+	signer := NewSigner(Hash{1})
+	for _, secondDigest := range []Hash{{1}, {2}} {
+		sameKey := []SignatureCheck{
+			{Key: signer.PublicKey(), Digest: Hash{1}, Signature: signer.Sign(Hash{1})},
+			{Key: signer.PublicKey(), Digest: secondDigest, Signature: signer.Sign(secondDigest)},
+		}
+		require.True(t, verifyGroup(sameKey, new(keyCache)))
+		addToResponse(&sameKey[0], big.NewInt(1))
+		addToResponse(&sameKey[1], big.NewInt(-1))
+		require.False(t, verifyGroup(sameKey, new(keyCache)))
+	}
 }
 
 func TestGroupWithRepeatedKeysFailsWithAnyAlteredBitOrExchangedSignatures(t *testing.T) {
@@ -79,7 +93,7 @@ func TestGroupWithRepeatedKeysFailsWithAnyAlteredBitOrExchangedSignatures(t *tes
 	}
 }
 
-func TestGroupAgreesWithTheLibraryOnSmallOrderAndNonCanonicalPoints(t *testing.T) {
+func listSmallOrderAndNonCanonicalEncodings() []PublicKey {
 	var encodings []PublicKey
 	for _, point := range curve.EIGHT_TORSION {
 		encodings = append(encodings, PublicKey(*curve.NewCompressedEdwardsY().SetEdwardsPoint(point)))
@@ -92,7 +106,11 @@ func TestGroupAgreesWithTheLibraryOnSmallOrderAndNonCanonicalPoints(t *testing.T
 		encoding[31] ^= 0x80
 		encodings = append(encodings, encoding)
 	}
-	ordinary, results := signGroup(1)[0], map[bool]int{}
+	return encodings
+}
+
+func TestGroupAgreesWithTheLibraryOnSmallOrderAndNonCanonicalPoints(t *testing.T) {
+	encodings, ordinary, results := listSmallOrderAndNonCanonicalEncodings(), signGroup(1)[0], map[bool]int{}
 	for _, key := range encodings {
 		for _, commitment := range encodings {
 			check := SignatureCheck{Key: key, Digest: Hash{7}}
@@ -103,6 +121,60 @@ func TestGroupAgreesWithTheLibraryOnSmallOrderAndNonCanonicalPoints(t *testing.T
 		}
 	}
 	require.Len(t, results, 2)
+}
+
+// signWithMixedOrderKey signs with the key [secret]B + torsion, so that only the cofactored equation holds.
+func signWithMixedOrderKey(secret uint64, torsion *curve.EdwardsPoint, digest Hash) SignatureCheck {
+	privateKey, nonce := scalar.NewFromUint64(secret), scalar.NewFromUint64(uint64(digest[0])+1)
+	encodePoint := func(factor *scalar.Scalar) PublicKey {
+		point := curve.NewEdwardsPoint().MulBasepoint(curve.ED25519_BASEPOINT_TABLE, factor)
+		return PublicKey(*curve.NewCompressedEdwardsY().SetEdwardsPoint(point.Add(point, torsion)))
+	}
+	check, commitment := SignatureCheck{Key: encodePoint(privateKey), Digest: digest}, encodePoint(nonce)
+	copy(check.Signature[:], commitment[:])
+	challengeHash := computeChallenge(&check)
+	response, _ := scalar.NewFromBytesModOrderWide(challengeHash[:])
+	_ = response.Add(response.Mul(response, privateKey), nonce).ToBytes(check.Signature[curve.CompressedPointSize:])
+	return check
+}
+
+func TestBatchAgreesWithSingleVerificationOnRepeatedIrregularKeys(t *testing.T) {
+	signed, encodings := signGroup(3), listSmallOrderAndNonCanonicalEncodings()
+	member := signed[0]
+	for index := range 32 {
+		check := signWithMixedOrderKey(uint64(5+index%2), curve.EIGHT_TORSION[index/4], Hash{byte(index)})
+		require.True(t, verifyWithLibrary(check))
+		signed = append(signed, check)
+	}
+	for _, key := range encodings {
+		for _, commitment := range encodings[:3] {
+			check := SignatureCheck{Key: key, Digest: Hash{7}}
+			copy(check.Signature[:], commitment[:])
+			signed = append(signed, check)
+		}
+	}
+	random := rand.New(rand.NewPCG(4, 0))
+	for _, rule := range []Scheme{Ed25519, ed25519Version1} {
+		scheme := &ed25519Scheme{isKeyRejected: rule.(*ed25519Scheme).isKeyRejected}
+		cacheMemberKeys(scheme, &EpochRecord{Members: []Member{{Key: member.Key}}})
+		isValid := func(check SignatureCheck) bool { return scheme.Verify(check.Key, check.Digest, check.Signature) }
+		accepted := slices.DeleteFunc(slices.Clone(signed), func(check SignatureCheck) bool { return !isValid(check) })
+		// The sizes cover both sides of maxExpandedVotes, and each window width of the multiscalar multiplication.
+		for _, size := range []int{8, maxExpandedVotes, maxExpandedVotes + 1, 250, 600, 900} {
+			group := []SignatureCheck{member}
+			for len(group) < size {
+				group = append(group, accepted[random.IntN(len(accepted))])
+			}
+			require.True(t, scheme.verifyCombined(group), "size %d", size)
+			for range 8 {
+				altered, index := slices.Clone(group), random.IntN(size)
+				if altered[index] = signed[random.IntN(len(signed))]; random.IntN(2) == 0 {
+					flipRandomBit(random, &altered[index])
+				}
+				require.Equal(t, isValid(altered[index]), scheme.verifyCombined(altered), "size %d, check %v", size, altered[index])
+			}
+		}
+	}
 }
 
 func TestBatchNamesExactlyTheInvalidSignatures(t *testing.T) {
