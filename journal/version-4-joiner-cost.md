@@ -63,6 +63,18 @@ I also timed all four together on an idle machine of 32 cores, alternating: 40 v
 **That overstates the gain.** The wipe came after 15 s, when some partitions offered a pivot without a tail, and the later commit got more of those. The benchmarks above
 predict about 0.5 s. I have not repeated the run on 40 machines.
 
+## Review of the changes
+
+A separate review, by reading and by unit tests, found no fault in the four changes.
+
+- Each signature still has its own 128-bit coefficient from `crypto/rand`. The merged term regroups the same sum, and its reduction modulo the group order changes only a
+  small-order component, which the cofactor removes. The code calls the library's point and scalar operations, and has no field arithmetic.
+- A group caches nothing. Every successful return of `VerifyResponse` follows the check of the pending votes, and only then is the last certificate cached.
+- A response with two faults may now report the later one: an unknown epoch, for example, before an earlier forged vote. It is refused in both cases.
+- Two deliberate faults passed the earlier tests of signature and vote groups: one coefficient for all signatures of a key, and no verification at an epoch change, which applies
+  a later version's rule to votes of version 1. Each now fails a test. Another compares batch and single verification under both rules, for up to 900 signatures with repeated keys
+  of small order, of mixed order and in non-canonical encodings.
+
 ## Wrong guesses
 
 - **The index's doubling** was half of the insertions' time, and a few percent of a rejoin.

@@ -42,6 +42,21 @@ func TestOldCertificatesFailWithAForgedVoteInAnyGroup(t *testing.T) {
 	}
 }
 
+func TestOldCertificatesAreVerifiedWithTheSchemeOfTheirEpoch(t *testing.T) {
+	first := protocoltest.NewCommittee(4, 1)
+	first.Record.ProtocolVersion, first.Record.Members = 1, slices.Clone(first.Record.Members)
+	first.Record.Members[3].Key = protocol.PublicKey{1} // The identity point, which only version 1 accepts.
+	second, change := first.ProposeSuccessor()
+	second.Record.ProtocolVersion, change.Record.ProtocolVersion = protocol.Version2, protocol.Version2
+	change.GovernanceSignatures = first.ApproveDigest(change.Record.ComputeDigest(first.Network.ID))
+	verifier := first.NewVerifier(t)
+	require.NoError(t, verifier.AddEpochChange(first.CertifyChange(change, protocol.ResultApplied)))
+
+	certificates := appendCertificates(appendCertificates(nil, first, 1), second, 1)
+	certificates[0].Votes[2] = protocol.Vote{Member: 3, Signature: protocol.Signature{1}}
+	require.NoError(t, verifier.VerifyOldCertificates(certificates))
+}
+
 // BenchmarkOldCertificates verifies the certificates of 40 members, in calls with different numbers of them.
 func BenchmarkOldCertificates(b *testing.B) {
 	committee := protocoltest.NewCommittee(40, 1)
