@@ -192,6 +192,7 @@ An entry without a note applies to every protocol version. The code of versions 
 | [Checks of a benchmark run](benchmark-checks.md) | |
 | [Aged state at genesis](aged-genesis.md) | |
 | [Measuring one voter of 40 on one machine](voter-benchmark.md) | |
+| [The CPU time of a voter at equal loads](voter-gate.md) | Version 4 |
 | [The steps of a batch and of a payment](batch-steps.md) | |
 
 ## Measurements of earlier commits

@@ -73,6 +73,7 @@ Two delays of P3 remain. Neither lets a node answer or sign from a wrong state, 
 ## CPU time of a voter
 
 The gate is 40% less than 0e0bb7a at 30,000 payments/s. **These runs do not show it, and they do not compare equal loads.**
+[A later comparison at equal loads](voter-gate.md) gives 31% less, and the cause of the backlog.
 All figures are measured on an otherwise idle machine with 32 AMD EPYC cores: 40 validators, 250,000 chains, seed 42, one recording for each
 build, and three alternating replays with `--cpu-profile`.
 
@@ -96,7 +97,7 @@ The second pair adds `--rate 15000 --state-bytes 200MB --warmup 32s --duration 1
 Version 4 needs 10% less per payment in the first pair, and 12% more in the second. But all four recordings had a backlog. Those of 0e0bb7a were
 draining it at 1.6 times the offered rate, in larger batches, which are cheaper per payment. The divisor also counts the payments that clients saw
 settle in the period, which with seconds of latency need not be those that the voter executed. The fall in CPU seconds is no evidence either,
-for the same reason. I had guessed that half of the rate would avoid the backlog. It did not, and I have not found its cause.
+for the same reason. I had guessed that half of the rate would avoid the backlog. It did not.
 
 Where version 4's time goes in the first pair, as the median of each row over the three profiles:
 
@@ -113,7 +114,7 @@ So execution and saves take 5.4 us, against a goal of 7. If they took nothing, a
 
 ## Open
 
-- The gate needs recordings without a backlog, and a divisor that counts the operations in the replayed batches.
+- The gate is [missed by 4.5 us per payment](voter-gate.md#result).
 - A damaged page of the inbox stops the partition when it is needed, and the next start restores from peers. The scrub only reports it.
 - `ReadCheckpoint` reads the store on the event loop if the checkpoint is older than the pending savepoints. The last step of a repair
   and the second execution of a batch can read record pages there.
