@@ -171,6 +171,7 @@ func collectConsensus(sink metricSink, status *consensus.Status) {
 	sink.add("margin_misses_total", "Certificates that the node collected without the durability margin.", float64(status.Counters.MarginMisses))
 	sink.add("round_timeouts_total", "Rounds in which the node timed out.", float64(status.Counters.Timeouts))
 	sink.add("round_changes_total", "Rounds entered through a timeout certificate.", float64(status.Counters.RoundChanges))
+	sink.add("rejected_proposals_total", "Proposals that failed the node's validation.", float64(status.Counters.RejectedProposals))
 	sink.add("invalid_messages_total", "Rejected consensus messages.", float64(status.Counters.InvalidMessages))
 }
 

@@ -19,7 +19,8 @@ import (
 func TestSilentRollbackOfOnePartitionCannotChangeTheSupplyOfVersion4(t *testing.T) {
 	n := launchNetwork(t, func(spec *testnet.Spec) {
 		spec.ProtocolVersion, spec.NodesPerValidator, spec.Archives = protocol.Version4, 2, 1
-		spec.Config.Testing.TraceFile = "" // The lost batches are certified again with other content.
+		spec.Config.History.ArchiveQuorum = 2 // The archive returns to an image, so the validators must keep the batches after it.
+		spec.Config.Testing.TraceFile = ""    // The lost batches are certified again with other content.
 	})
 	payerNodes, _ := n.splitNodes(1)
 	rolledBack, images := slices.Concat(payerNodes, n.ListArchiveNodes()), t.TempDir()

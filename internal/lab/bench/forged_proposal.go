@@ -21,6 +21,7 @@ const (
 	forgedProposalLifetime = 3 * time.Second
 	// minTolerantCommittee is the smallest committee that tolerates a faulty leader.
 	minTolerantCommittee = 4
+	rejectionsMetric     = "cairn_rejected_proposals_total"
 )
 
 // checkForgedProposal makes one leader propose a transfer with an invalid signature, and returns an error if the voters certify it.
@@ -62,8 +63,26 @@ func (s *Session) isLeader(ctx context.Context, node netdir.Node, partition prot
 	})
 }
 
-// submitToFaultyLeader reports false if leader's term ended before the submission.
-func (s *Session) submitToFaultyLeader(ctx context.Context, leader netdir.Node, sender client.ChainID) (isSubmitted bool, err error) {
+// countRejections returns the number of proposals that the running nodes have rejected.
+func (s *Session) countRejections(ctx context.Context) (total float64, err error) {
+	for _, expected := range s.monitor.listExpectedNodes() {
+		for _, node := range (localController{s.config.Local}).selectNode(expected) {
+			count, err := node.Admin().SumCounter(ctx, rejectionsMetric)
+			if err != nil {
+				return 0, fmt.Errorf("read %s of %s: %w", rejectionsMetric, expected.Name, err)
+			}
+			total += count
+		}
+	}
+	return total, nil
+}
+
+// submitToFaultyLeader reports false if no voter has seen the transfer, as when leader's term ends before its proposal.
+func (s *Session) submitToFaultyLeader(ctx context.Context, leader netdir.Node, sender client.ChainID) (isChecked bool, err error) {
+	rejectionsBefore, err := s.countRejections(ctx)
+	if err != nil {
+		return false, err
+	}
 	setFault := func(ctx context.Context, isActive bool) error {
 		nodes := localController{s.config.Local}.selectNode(leader)
 		return s.config.Local.UpdateFaults(ctx, nodes, func(settings *fault.Settings) { settings.AdmitForgeries = isActive })
@@ -91,5 +110,6 @@ func (s *Session) submitToFaultyLeader(ctx context.Context, leader netdir.Node, 
 	case result.Error.Reason != cairnv1.ErrorReason_ERROR_REASON_EXPIRED:
 		return false, fmt.Errorf("the forged transfer that %s must propose failed, but not by its expiry: %w", leader.Name, result.Error)
 	}
-	return true, nil
+	rejectionsAfter, err := s.countRejections(ctx)
+	return rejectionsAfter > rejectionsBefore, err
 }

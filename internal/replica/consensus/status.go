@@ -99,6 +99,8 @@ type Counters struct {
 	BodyRequests uint64
 	// InvalidMessages counts the messages that HandleMessage rejected.
 	InvalidMessages uint64
+	// RejectedProposals counts the proposals that have failed this node's validation.
+	RejectedProposals uint64
 }
 
 // Err returns Status().Err without allocating.
