@@ -55,3 +55,10 @@ hide the failure by changing what is tested, so none was done.
 At 1cbbee53 it panics in its first run, because the cut check had added a second list. At 6a2105fd it does too, because the streams lack that partition.
 6e574818 corrected the test, which has since passed 3,000 of 3,000 runs. A node sizes those lists from the partition count, and rejects reports of other partitions.
 The stack of the original panic was not available.
+
+## A failure on an otherwise idle machine
+
+At e2a9a1b6, `TestAnyNodeRoutesAnyRequest` failed in a full CI run with no other load. Its first read, which one node routes to its sibling just after every node
+reported ready, named no validator. The test discarded the error, so **the cause is unknown**. The package took 46 s, against under 20 s alone, beside two other packages of process tests.
+That fits the slow disk above, but a sibling that is not yet reachable would look the same. It did not recur in 30 runs of the test or 5 of the package, both without the other packages.
+The assertion now prints the error.

@@ -66,9 +66,9 @@ func TestAnyNodeRoutesAnyRequest(t *testing.T) {
 		response, err := n.connectNode(entry).GetChain(n.ctx, &cairnv1.GetChainRequest{Chain: uint64(remote), Options: &cairnv1.ReadOptions{Routing: routing}})
 		return response.GetPosition().GetValidator(), cairnv1.ConvertError(err)
 	}
-	validator, _ := readRemoteChain(cairnv1.Routing_ROUTING_VALIDATOR)
-	require.Equal(t, entry.Name, validator)
-	_, failure := readRemoteChain(cairnv1.Routing_ROUTING_LOCAL)
+	validator, failure := readRemoteChain(cairnv1.Routing_ROUTING_VALIDATOR)
+	require.Equal(t, entry.Name, validator, "read error: %v", failure)
+	_, failure = readRemoteChain(cairnv1.Routing_ROUTING_LOCAL)
 	require.ErrorIs(t, failure, client.ErrNotHosted)
 
 	n.stopNodes(sibling)
