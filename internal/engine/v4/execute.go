@@ -53,7 +53,9 @@ func (e *execution) IterateOutcomes(yield func(*engine.Request, engine.Outcome) 
 func newOutcome(
 	result protocol.Result, blockHeight protocol.BlockHeight, batchHeight protocol.BatchHeight, shortDigest [v4.ShortDigestBytes]byte,
 ) engine.Outcome {
-	outcome := engine.Outcome{Result: result, BlockHeight: blockHeight, BatchHeight: batchHeight, DigestSize: v4.ShortDigestBytes}
+	outcome := engine.Outcome{Result: result, BlockHeight: blockHeight, BatchHeight: batchHeight}
+	outcome.DigestSize = uint8(v4.CountDigestBytes(&shortDigest))
+	outcome.HasWeakDigest = outcome.DigestSize == v4.WeakDigestBytes
 	copy(outcome.Digest[:], shortDigest[:])
 	return outcome
 }

@@ -21,6 +21,8 @@ const (
 	// ShortDigestBytes of an operation's digest tell a retry from a conflict. The chain's owner
 	// chooses both operations, so the size must withstand a birthday search.
 	ShortDigestBytes = 24
+	// WeakDigestBytes is that size in protocol versions 1 and 2.
+	WeakDigestBytes = 8
 
 	// maxPeaks bounds the peaks of a frontier: one for each bit of its length.
 	maxPeaks = 64

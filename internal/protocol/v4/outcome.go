@@ -1,6 +1,8 @@
 package v4
 
 import (
+	"bytes"
+
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 )
@@ -66,9 +68,18 @@ type Outcome struct {
 	Result      protocol.Result
 }
 
+// CountDigestBytes returns the length of the known prefix of an operation's digest. An outcome that
+// was converted from version 1 or 2 has only WeakDigestBytes, which zeros follow.
+func CountDigestBytes(shortDigest *[ShortDigestBytes]byte) int {
+	if [ShortDigestBytes - WeakDigestBytes]byte(shortDigest[WeakDigestBytes:]) == [ShortDigestBytes - WeakDigestBytes]byte{} {
+		return WeakDigestBytes
+	}
+	return ShortDigestBytes
+}
+
 // MatchesDigest reports whether an operation with the same ID and the given digest is a retry, and not a conflict.
 func (o *Outcome) MatchesDigest(digest Hash) bool {
-	return o.ShortDigest == [ShortDigestBytes]byte(digest[:])
+	return bytes.HasPrefix(digest[:], o.ShortDigest[:CountDigestBytes(&o.ShortDigest)])
 }
 
 // AppendTo implements codec.Encoder.

@@ -13,6 +13,9 @@ type PartitionState struct {
 	Peers []Peer
 	// Publishers holds, in ascending order, each chain whose latest block named a subscriber that is still congested.
 	Publishers []CongestedPublisher
+	// ConvertedAt is the timestamp of the partition's last batch of version 3, or 0. The outcome log has no
+	// refund, forward or target from before the conversion.
+	ConvertedAt protocol.Timestamp
 	// Inbox is the root of the parked messages.
 	Inbox merkle.Ref
 	// Refunds is the root of the partition's own unfinished record: its unacknowledged refunds for unopened chains.
@@ -82,6 +85,7 @@ func (s *PartitionState) ComputeHash() Hash {
 // AppendTo implements codec.Encoder.
 func (s *PartitionState) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendList(codec.AppendList(buffer, s.Peers), s.Publishers)
+	buffer = codec.AppendInt64(buffer, s.ConvertedAt)
 	return s.Keys.AppendTo(s.Outcomes.AppendTo(s.Refunds.AppendTo(s.Inbox.AppendTo(buffer))))
 }
 
@@ -89,6 +93,7 @@ func (s *PartitionState) AppendTo(buffer []byte) []byte {
 func (s *PartitionState) Decode(reader *codec.Reader) {
 	s.Peers = codec.ReadList[Peer](reader, protocol.MaxPartitions)
 	s.Publishers = codec.ReadList[CongestedPublisher](reader, MaxCongestedChains)
+	s.ConvertedAt = protocol.Timestamp(reader.ReadInt64())
 	s.Inbox.Decode(reader)
 	s.Refunds.Decode(reader)
 	s.Outcomes.Decode(reader)

@@ -45,7 +45,7 @@ type State struct {
 	Balance protocol.Amount
 	// UnpaidBytes meters the operations that move no money.
 	UnpaidBytes HourlyUsage
-	// Kind is never protocol.ChainPlaceholder.
+	// Kind is protocol.ChainPlaceholder only for a chain that had blocks before version 4, and is not open yet.
 	Kind   protocol.ChainKind
 	Status Status
 }
@@ -75,7 +75,7 @@ func (s *State) appendScalars(buffer []byte) []byte {
 func (s *State) decodeScalars(reader *codec.Reader) (hasExtension bool) {
 	flags := reader.ReadUint8()
 	*s = State{Kind: protocol.ChainKind(flags & chainKindMask), Status: Status(flags &^ flagHasExtension >> statusShift)}
-	if s.Kind == protocol.ChainPlaceholder || s.Status > StatusClosed {
+	if s.Status > StatusClosed {
 		reader.Failf("chain state has unknown flags %#x", flags)
 	}
 	reader.ReadFixed(s.Owner[:])

@@ -40,7 +40,7 @@ type repairedCheckpoint struct {
 // snapshot's messages. A chain that no manifest has yet starts from a snapshot with only its ID.
 func NewRepair(config Config, snapshot *v4.Snapshot) *Repair {
 	r := &Repair{config: config, row: snapshot.Row, ackedLengths: make([]uint64, config.Network.PartitionCount)}
-	if snapshot.Kind == protocol.ChainPlaceholder {
+	if snapshot.Row == (v4.Row{Chain: snapshot.Chain}) {
 		r.row = account.NewAbsentRow(snapshot.Chain)
 		return r
 	}
