@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -26,6 +27,11 @@ type EpochExtension struct {
 	Generation Generation `json:"generation,omitempty"`
 	// Cut is set only in a recovery. It holds each partition's last batch that the recovery keeps.
 	Cut []BatchID `json:"cut,omitempty"`
+}
+
+// GetRecoveryDelay returns the time after which a recovered owner key takes effect.
+func (r *EpochRecord) GetRecoveryDelay() time.Duration {
+	return cmp.Or(r.RecoveryDelay, DefaultRecoveryDelay)
 }
 
 // BatchID identifies one batch of a partition. A height alone does not, because a recovery can reuse it.

@@ -38,6 +38,10 @@ func (s *Spec) writeGenesis(directory string, nodes []Node) error {
 		},
 	}
 	committee := &document.Committee
+	if committee.HasVersion(protocol.Version4) {
+		secrets.ControllerKey = new(s.deriveKey("controller", 0))
+		committee.ControllerKey, committee.RecoveryDelay = secrets.ControllerKey.NewSigner().PublicKey(), s.RecoveryDelay
+	}
 	for index := range governanceKeyCount {
 		key := s.deriveKey("governance", index)
 		secrets.GovernanceKeys = append(secrets.GovernanceKeys, key)

@@ -56,6 +56,7 @@ type Spec struct {
 	OutcomeRetention   time.Duration
 	EpochGrace         time.Duration
 	MaxClockSkew       time.Duration
+	RecoveryDelay      time.Duration
 	// LaunchWindow is how long after Generate the first launch is accepted.
 	LaunchWindow time.Duration
 
@@ -132,6 +133,9 @@ func (s *Spec) Validate() error {
 		return fmt.Errorf("protocol version is %d, expected %d or %d", s.ProtocolVersion, protocol.Version3, protocol.Version4)
 	case s.PastLoad != 0 && (s.PastLoad < time.Second || s.PastLoad > genesis.GetMaxPastDuration(s.GetProtocolVersion())):
 		return fmt.Errorf("past load is %s, expected 0 or 1s to %s", s.PastLoad, genesis.GetMaxPastDuration(s.GetProtocolVersion()))
+	case s.RecoveryDelay != 0 && (s.RecoveryDelay < time.Millisecond || s.GetProtocolVersion() < protocol.Version4):
+		return fmt.Errorf("recovery delay is %s in protocol version %d, expected at least 1ms and version %d",
+			s.RecoveryDelay, s.GetProtocolVersion(), protocol.Version4)
 	case s.LaunchWindow <= 0:
 		return errors.New("launch window must be positive")
 	}

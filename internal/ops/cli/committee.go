@@ -80,13 +80,16 @@ func newCommitteeProposeCommand() *cobra.Command {
 	added := flags.StringArray("add", nil, "add the member `NAME=KEY`")
 	replaced := flags.StringArray("replace", nil, "give a member a new key and optionally a new name: `NAME[:NEW_NAME]=KEY`")
 	flags.StringArrayVar(&change.RemoveMembers, "remove", nil, "remove the member with this `name`")
-	keyFlags := addGovernanceFlags(command, &change.GovernanceThreshold)
+	keyFlags := addGovernanceFlags(command, &change.GovernanceThreshold, &change.RecoveryDelay)
 	flags.Uint32Var(&change.ProtocolVersion, "protocol-version", 0, "activate this protocol `version`")
 	flags.DurationVar(&change.LeaderTerm, "leader-term", 0, "time for which one member leads a partition")
 	validity := flags.Duration("valid-for", defaultProposalValidity, "time within which the change must be submitted, from protocol version 3")
 	outputPath := addProposalOutputFlag(command)
 	return withConnection(command, readTimeout, func(ctx context.Context, network *connection, _ []string) error {
-		proofs, err := keyFlags.parseKeys(command, &change.GovernanceKeys, &change.RegistrarKey)
+		if flags.Changed("controller-key") {
+			change.ControllerKey = new(protocol.PublicKey)
+		}
+		proofs, err := keyFlags.parseKeys(command, &change.GovernanceKeys, &change.RegistrarKey, change.ControllerKey)
 		if err := errors.Join(err, parseMemberChanges(&change, *added, *replaced, network.directory.Nodes)); err != nil {
 			return err
 		}

@@ -57,7 +57,7 @@ func newGenesisCommand() *cobra.Command {
 	flags.StringVar(&options.accountsPath, "accounts", "", "CSV `file` of the accounts")
 	flags.StringVar(&options.totalText, "total", "", "`amount` that the balances must add up to; it becomes the fixed supply")
 	flags.BoolVar(&options.isDecimal, "decimal", false, "balances and --total are in the currency's main unit, such as 12.50, instead of its smallest")
-	options.keyFlags = addGovernanceFlags(command, &committee.GovernanceThreshold)
+	options.keyFlags = addGovernanceFlags(command, &committee.GovernanceThreshold, &committee.RecoveryDelay)
 	flags.IntVar(&document.PartitionCount, "partitions", document.PartitionCount, "number of partitions, and so the most nodes that a validator can have")
 	flags.DurationVar(&options.launchWindow, "launch-window", 24*time.Hour, "time from now within which the network may start from genesis")
 	flags.DurationVar(&document.CheckpointInterval, "checkpoint-interval", document.CheckpointInterval, "time within which a changed chain is checkpointed")
@@ -79,7 +79,7 @@ func (o *genesisOptions) createNetwork(command *cobra.Command, entryPaths []stri
 	if err := o.checkOutputDirectory(); err != nil {
 		return err
 	}
-	proofs, err := o.keyFlags.parseKeys(command, &document.Committee.GovernanceKeys, &document.Committee.RegistrarKey)
+	proofs, err := o.keyFlags.parseKeys(command, &document.Committee.GovernanceKeys, &document.Committee.RegistrarKey, &document.Committee.ControllerKey)
 	if err != nil {
 		return err
 	}

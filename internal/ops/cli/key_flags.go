@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -12,23 +13,33 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
-// governanceFlags holds the flags that name governance and registrar keys. Flags with keys are
-// parsed when the command runs, because pflag's errors quote the value, which may be a private key.
+// governanceFlags holds the flags that name governance, registrar and controller keys. Flags with
+// keys are parsed when the command runs, because pflag's errors quote the value, which may be a private key.
 type governanceFlags struct {
-	keyLists     []string
-	registrarKey string
+	keyLists      []string
+	registrarKey  string
+	controllerKey string
 }
 
-func addGovernanceFlags(command *cobra.Command, threshold *int) *governanceFlags {
+// noControllerKey is the value of --controller-key for a network without a controller.
+const noControllerKey = "none"
+
+const recoveryDelayUsage = "time in which an owner can cancel the recovery of its chain (48h unless it is set)"
+
+func addGovernanceFlags(command *cobra.Command, threshold *int, recoveryDelay *time.Duration) *governanceFlags {
 	values, flags := &governanceFlags{}, command.Flags()
 	flags.StringArrayVar(&values.keyLists, "governance-keys", nil, "the public `keys`, as keygen prints them and separated by commas, that authorize committee changes")
 	flags.IntVar(threshold, "governance-threshold", 0, "how many governance keys must sign")
 	flags.StringVar(&values.registrarKey, "registrar-key", "", "the public `key`, as keygen prints it, that opens chains")
+	flags.StringVar(&values.controllerKey, "controller-key", "",
+		"the public `key`, as keygen prints it, that freezes, recovers and closes chains, or "+noControllerKey)
+	flags.DurationVar(recoveryDelay, "recovery-delay", 0, recoveryDelayUsage)
 	return values
 }
 
-// parseKeys stores the given keys in governanceKeys and registrarKey, and returns them with their proofs.
-func (f *governanceFlags) parseKeys(command *cobra.Command, governanceKeys *[]protocol.PublicKey, registrarKey *protocol.PublicKey) ([]protocol.ProvenKey, error) {
+// parseKeys stores the given keys in its arguments, and returns them with their proofs.
+func (f *governanceFlags) parseKeys(command *cobra.Command, governanceKeys *[]protocol.PublicKey, registrarKey, controllerKey *protocol.PublicKey,
+) ([]protocol.ProvenKey, error) {
 	var proofs []protocol.ProvenKey
 	for _, list := range f.keyLists {
 		for text := range strings.SplitSeq(list, ",") {
@@ -45,6 +56,13 @@ func (f *governanceFlags) parseKeys(command *cobra.Command, governanceKeys *[]pr
 			return nil, fmt.Errorf("--registrar-key: %w", err)
 		}
 		*registrarKey, proofs = proven.Key, append(proofs, proven)
+	}
+	if command.Flags().Changed("controller-key") && f.controllerKey != noControllerKey {
+		proven, err := protocol.ParseProvenKey(f.controllerKey)
+		if err != nil {
+			return nil, fmt.Errorf("--controller-key: %w", err)
+		}
+		*controllerKey, proofs = proven.Key, append(proofs, proven)
 	}
 	return slices.DeleteFunc(proofs, func(proven protocol.ProvenKey) bool { return !proven.HasValidProof() }), nil
 }

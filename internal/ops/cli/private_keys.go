@@ -20,6 +20,7 @@ func (c *connection) newPrivateKeyDetector(ctx context.Context, keyring *netdir.
 	_, _ = c.SyncEpochs(ctx, 0) // After a failure, the known epoch still counts.
 	for _, record := range []*protocol.EpochRecord{&c.Genesis().Committee, c.LatestEpoch()} {
 		detector.publicKeys[record.RegistrarKey] = true
+		detector.publicKeys[record.ControllerKey] = true
 		for _, key := range record.GovernanceKeys {
 			detector.publicKeys[key] = true
 		}

@@ -102,5 +102,8 @@ func printEpochRecord(output io.Writer, record *protocol.EpochRecord) {
 		fmt.Fprintf(output, "governance key\t%s\n", key)
 	}
 	fmt.Fprintf(output, "registrar key\t%s\n", record.RegistrarKey)
+	if !record.ControllerKey.IsZero() {
+		fmt.Fprintf(output, "controller key\t%s\nrecovery delay\t%s\n", record.ControllerKey, record.GetRecoveryDelay())
+	}
 	fmt.Fprintf(output, "leader term\t%s\n", record.GetLeaderTerm())
 }

@@ -54,6 +54,7 @@ func addSpecFlags(command *cobra.Command, spec testnet.Spec) (buildSpec func() (
 		{"operation-ttl", "time within which an operation can execute", &spec.OperationTTL},
 		{"outcome-retention", "time for which a chain keeps the outcome of an operation", &spec.OutcomeRetention},
 		{"epoch-grace", "time for which the previous committee's message proofs stay valid", &spec.EpochGrace},
+		{"recovery-delay", recoveryDelayUsage, &spec.RecoveryDelay},
 		{"launch-window", "time within which the network may start from genesis", &spec.LaunchWindow},
 	} {
 		flags.DurationVar(flag.value, flag.name, *flag.value, flag.usage)

@@ -24,6 +24,9 @@ type Change struct {
 	RegistrarKey        protocol.PublicKey
 	ProtocolVersion     uint32
 	LeaderTerm          time.Duration
+	// ControllerKey, unless it is nil, replaces the controller. A zero key removes it.
+	ControllerKey *protocol.PublicKey
+	RecoveryDelay time.Duration
 	// NotAfter is the proposal's deadline, or 0 for none.
 	NotAfter protocol.Timestamp
 }
@@ -39,6 +42,8 @@ func (c *Change) ApplyTo(current *protocol.EpochRecord) (*protocol.EpochRecord, 
 		LeaderTerm:          cmp.Or(c.LeaderTerm, current.LeaderTerm),
 		NotAfter:            c.NotAfter,
 	}
+	next.ControllerKey = *cmp.Or(c.ControllerKey, &current.ControllerKey)
+	next.RecoveryDelay = cmp.Or(c.RecoveryDelay, current.RecoveryDelay)
 	if len(c.GovernanceKeys) > 0 {
 		next.GovernanceKeys = c.GovernanceKeys
 	}
@@ -99,6 +104,11 @@ func ListDifferences(current, next *protocol.EpochRecord) (lines []string) {
 	addLine(current.GovernanceThreshold != next.GovernanceThreshold,
 		"change the governance threshold from %d to %d", current.GovernanceThreshold, next.GovernanceThreshold)
 	addLine(current.RegistrarKey != next.RegistrarKey, "change the registrar key to %s", next.RegistrarKey)
+	isControllerChanged := current.ControllerKey != next.ControllerKey
+	addLine(isControllerChanged && next.ControllerKey.IsZero(), "remove the controller key")
+	addLine(isControllerChanged && !next.ControllerKey.IsZero(), "let the controller key %s freeze, recover and close any chain", next.ControllerKey)
+	addLine(current.GetRecoveryDelay() != next.GetRecoveryDelay(),
+		"change the recovery delay from %s to %s", current.GetRecoveryDelay(), next.GetRecoveryDelay())
 	addLine(current.ProtocolVersion != next.ProtocolVersion, "activate protocol version %d", next.ProtocolVersion)
 	addLine(current.GetLeaderTerm() != next.GetLeaderTerm(), "change the leader term from %s to %s", current.GetLeaderTerm(), next.GetLeaderTerm())
 	return lines

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -32,6 +33,29 @@ func TestReplacementKeepsTheMemberIndex(t *testing.T) {
 	require.Equal(t, []protocol.Member{newMember('x'), newMember('b'), newMember('y')}, next.Members)
 	require.Len(t, ListDifferences(current, next), 4)
 	require.Equal(t, newRecord(), current)
+}
+
+func TestControllerStaysUntilGovernanceChangesIt(t *testing.T) {
+	current, controller := newRecord(), protocoltest.DeriveKey(3)
+	introduction := Change{ControllerKey: &controller, RecoveryDelay: time.Hour}
+	_, err := introduction.ApplyTo(current)
+	require.ErrorContains(t, err, "needs protocol version 4")
+
+	current.ProtocolVersion = protocol.Version4
+	controlled, err := introduction.ApplyTo(current)
+	require.NoError(t, err)
+	require.Len(t, ListDifferences(current, controlled), 2)
+	require.ErrorContains(t, CheckPossession(current, controlled, nil), "the controller key has no proof of possession")
+
+	kept, err := (&Change{RemoveMembers: []string{"c"}}).ApplyTo(controlled)
+	require.NoError(t, err)
+	require.Equal(t, controlled.EpochExtension, kept.EpochExtension)
+	require.NoError(t, CheckPossession(controlled, kept, nil))
+
+	removed, err := (&Change{ControllerKey: new(protocol.PublicKey)}).ApplyTo(kept)
+	require.NoError(t, err)
+	require.Equal(t, []string{"remove the controller key"}, ListDifferences(kept, removed))
+	require.NoError(t, CheckPossession(kept, removed, nil))
 }
 
 func TestInvalidChangeIsRefused(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 // errUnprovenKey omits the key, which may be a private key without its prefix.
 var errUnprovenKey = errors.New(`has no proof of possession: give the whole line that "cairn keygen --show FILE" prints for it`)
 
-// CheckPossession returns an error if next has a governance or registrar key that current
+// CheckPossession returns an error if next has a governance, registrar or controller key that current
 // lacks, and for which proofs has no valid proof. For a genesis, current is the zero record.
 func CheckPossession(current, next *protocol.EpochRecord, proofs []protocol.ProvenKey) error {
 	isProven := func(key protocol.PublicKey) bool {
@@ -24,6 +24,9 @@ func CheckPossession(current, next *protocol.EpochRecord, proofs []protocol.Prov
 	}
 	if next.RegistrarKey != current.RegistrarKey && !isProven(next.RegistrarKey) {
 		return fmt.Errorf("the registrar key %w", errUnprovenKey)
+	}
+	if next.ControllerKey != current.ControllerKey && !next.ControllerKey.IsZero() && !isProven(next.ControllerKey) {
+		return fmt.Errorf("the controller key %w", errUnprovenKey)
 	}
 	return nil
 }

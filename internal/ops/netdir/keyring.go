@@ -22,6 +22,7 @@ var ErrKeyNotFound = errors.New("key is not in the keyring")
 type Secrets struct {
 	OwnerSeed      *PrivateKey  `toml:"owner_seed,omitempty" comment:"Test networks: derives the owner key of each chain that owner-keys.csv does not list."`
 	RegistrarKey   *PrivateKey  `toml:"registrar_key,omitempty" comment:"Signs the opening of chains."`
+	ControllerKey  *PrivateKey  `toml:"controller_key,omitempty" comment:"Signs freezes, recoveries and closures of chains."`
 	GovernanceKeys []PrivateKey `toml:"governance_keys,omitempty" comment:"Sign committee changes and lost-disk statements."`
 }
 
@@ -98,7 +99,7 @@ func (k *Keyring) BuildKeySet() map[PrivateKey]bool {
 	for _, key := range k.GovernanceKeys {
 		set[key] = true
 	}
-	for _, key := range []*PrivateKey{k.RegistrarKey, k.OwnerSeed} {
+	for _, key := range []*PrivateKey{k.RegistrarKey, k.ControllerKey, k.OwnerSeed} {
 		if key != nil {
 			set[*key] = true
 		}
@@ -108,11 +109,19 @@ func (k *Keyring) BuildKeySet() map[PrivateKey]bool {
 
 // FindRegistrarKey returns the key that opens chains.
 func (k *Keyring) FindRegistrarKey() (PrivateKey, error) {
-	if k.RegistrarKey == nil {
-		return PrivateKey{}, fmt.Errorf("registrar: %w: set registrar_key in %s",
-			ErrKeyNotFound, filepath.Join(k.directory, KeyringFile))
+	return k.requireRoleKey("registrar", k.RegistrarKey)
+}
+
+// FindControllerKey returns the key that freezes, recovers and closes chains.
+func (k *Keyring) FindControllerKey() (PrivateKey, error) {
+	return k.requireRoleKey("controller", k.ControllerKey)
+}
+
+func (k *Keyring) requireRoleKey(role string, key *PrivateKey) (PrivateKey, error) {
+	if key == nil {
+		return PrivateKey{}, fmt.Errorf("%s: %w: set %s_key in %s", role, ErrKeyNotFound, role, filepath.Join(k.directory, KeyringFile))
 	}
-	return *k.RegistrarKey, nil
+	return *key, nil
 }
 
 // AddOwnerKeys durably stores keys. Call it before submitting the operation
