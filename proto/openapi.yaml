@@ -1052,6 +1052,32 @@ components:
               - string
             format: int64
           title: approved_subscribers
+        status:
+          title: status
+          $ref: '#/components/schemas/cairn.v1.ChainStatus'
+        held:
+          type:
+            - integer
+            - string
+          title: held
+          format: int64
+          description: The part of balance that holds reserve. The owner can spend only the rest.
+        holds:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.Hold'
+          title: holds
+          description: The open holds, sorted by ID.
+        recoveredOwner:
+          type: string
+          title: recovered_owner
+          description: 'While a recovery is pending: the key that replaces owner, and when it does.'
+        recoveryTimeMs:
+          type:
+            - integer
+            - string
+          title: recovery_time_ms
+          format: int64
       title: Chain
       additionalProperties: false
       description: Chain is the current state of one chain.
@@ -1116,6 +1142,15 @@ components:
       description: |-
         ChainProof ties a chain's state to a certificate. All fields are in canonical
          encoding.
+    cairn.v1.ChainStatus:
+      type: string
+      title: ChainStatus
+      enum:
+        - CHAIN_STATUS_UNSPECIFIED
+        - CHAIN_STATUS_ACTIVE
+        - CHAIN_STATUS_FROZEN
+        - CHAIN_STATUS_CLOSED
+      description: ChainStatus is what the controller has done to a chain.
     cairn.v1.ChannelQuery:
       type: object
       properties:
@@ -1418,6 +1453,17 @@ components:
         protocolVersion:
           type: integer
           title: protocol_version
+        controllerKey:
+          type: string
+          title: controller_key
+          description: The key that freezes, recovers and closes chains, if governance has set one.
+        recoveryDelayMs:
+          type:
+            - integer
+            - string
+          title: recovery_delay_ms
+          format: int64
+          description: 'With controller_key: the time in which an owner can cancel a recovery.'
       title: Committee
       additionalProperties: false
       description: Committee is an epoch record, decoded.
@@ -1648,7 +1694,16 @@ components:
         - ENTRY_KIND_FORWARDED
         - ENTRY_KIND_REFUND_SENT
         - ENTRY_KIND_REFUND_RECEIVED
-      description: EntryKind says why money entered or left a chain.
+        - ENTRY_KIND_FROZEN
+        - ENTRY_KIND_UNFROZEN
+        - ENTRY_KIND_RECOVERY_STARTED
+        - ENTRY_KIND_RECOVERY_CANCELLED
+        - ENTRY_KIND_CLOSED
+        - ENTRY_KIND_HOLD_CREATED
+        - ENTRY_KIND_HOLD_CAPTURED
+        - ENTRY_KIND_HOLD_VOIDED
+        - ENTRY_KIND_REPEATED
+      description: EntryKind says why money entered or left a chain, or what else happened to the account.
     cairn.v1.EpochChange:
       type: object
       properties:
@@ -1734,6 +1789,8 @@ components:
         - ERROR_REASON_UNAVAILABLE
         - ERROR_REASON_INVALID_PROOF
         - ERROR_REASON_QUOTA_EXCEEDED
+        - ERROR_REASON_HOLD_NOT_OPEN
+        - ERROR_REASON_UNKNOWN_HOLD
         - ERROR_REASON_UNAUTHENTICATED
         - ERROR_REASON_PERMISSION_DENIED
       description: ErrorReason is the machine-readable cause of an error.
@@ -1747,6 +1804,23 @@ components:
           type: string
           title: decline_reason
           description: Empty if the operation was applied.
+        payout:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.Leg'
+          title: payout
+          description: What a capture or a closure has paid. It omits the legs that were captured with 0.
+        firstId:
+          type: string
+          title: first_id
+          description: 'With the reasons "repeated" and "key_conflict": the operation that has used the idempotency key.'
+        recoveryTimeMs:
+          type:
+            - integer
+            - string
+          title: recovery_time_ms
+          format: int64
+          description: 'For an applied recovery: when the new owner key takes effect.'
       title: ExecutedOperation
       additionalProperties: false
       description: ExecutedOperation is an operation in a block.
@@ -2267,6 +2341,31 @@ components:
           $ref: '#/components/schemas/cairn.v1.TimingRecords'
       title: GetStatusResponse
       additionalProperties: false
+    cairn.v1.Hold:
+      type: object
+      properties:
+        id:
+          type: string
+          title: id
+          description: The ID of the operation that created it.
+        legs:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.Leg'
+          title: legs
+        deadlineMs:
+          type:
+            - integer
+            - string
+          title: deadline_ms
+          format: int64
+        resolver:
+          type: string
+          title: resolver
+          description: The public key that may capture or void it.
+      title: Hold
+      additionalProperties: false
+      description: Hold reserves a part of its payer's balance for legs, until it is captured or voided or its deadline passes.
     cairn.v1.HostCounters:
       type: object
       properties:
@@ -2991,7 +3090,7 @@ components:
           items:
             $ref: '#/components/schemas/cairn.v1.Leg'
           title: legs
-          description: For a transfer. All legs apply or none does.
+          description: For a transfer or a new hold. All legs apply or none does.
         key:
           type: string
           title: key
@@ -3008,11 +3107,13 @@ components:
             - string
           title: target
           format: int64
-          description: The publisher, to subscribe or unsubscribe. The subscriber, to approve or remove one.
+          description: |-
+            The publisher, to subscribe or unsubscribe. The subscriber, to approve or remove one.
+             The recipient of the balance, to close a chain.
         owner:
           type: string
           title: owner
-          description: The new owner's public key, to change the owner or open a chain.
+          description: The new owner's public key, to change or recover the owner or to open a chain.
         chainKind:
           title: chain_kind
           description: The kind of the chain to open.
@@ -3034,6 +3135,44 @@ components:
           title: subscription_policy
           description: To set the subscription policy.
           $ref: '#/components/schemas/cairn.v1.SubscriptionPolicy'
+        hold:
+          type: string
+          title: hold
+          description: 'To capture or void a hold: the ID of the operation that created it. chain is its payer.'
+        amounts:
+          type: array
+          items:
+            type:
+              - integer
+              - string
+            format: int64
+          title: amounts
+          description: 'To capture a hold: the amount of each leg, which may be 0. If it is empty, all legs are paid in full.'
+        deadlineMs:
+          type:
+            - integer
+            - string
+          title: deadline_ms
+          format: int64
+          description: 'For a new hold: the last time at which it can be captured, in Unix milliseconds.'
+        resolver:
+          type: string
+          title: resolver
+          description: 'For a new hold: the public key that may capture or void it.'
+        idempotencyKey:
+          type: string
+          title: idempotency_key
+          format: byte
+          description: |-
+            Optional, for a transfer or a new hold: up to 255 bytes, such as an order ID. A later operation
+             of the chain with this key and the same legs returns this one, whatever its ID.
+        idempotencyLifetimeMs:
+          type:
+            - integer
+            - string
+          title: idempotency_lifetime_ms
+          format: int64
+          description: 'With idempotency_key: how long the key stays in use, at most 24 hours.'
       title: Operation
       additionalProperties: false
       description: |-
@@ -3057,6 +3196,14 @@ components:
         - OPERATION_KIND_APPROVE_SUBSCRIBER
         - OPERATION_KIND_REMOVE_SUBSCRIBER
         - OPERATION_KIND_SET_SUBSCRIPTION_POLICY
+        - OPERATION_KIND_FREEZE
+        - OPERATION_KIND_UNFREEZE
+        - OPERATION_KIND_RECOVER_OWNER
+        - OPERATION_KIND_CANCEL_RECOVERY
+        - OPERATION_KIND_CLOSE_CHAIN
+        - OPERATION_KIND_CREATE_HOLD
+        - OPERATION_KIND_CAPTURE_HOLD
+        - OPERATION_KIND_VOID_HOLD
       description: OperationKind selects the fields of an Operation that are used.
     cairn.v1.OutboxEntry:
       type: object
@@ -3278,7 +3425,23 @@ components:
         digest:
           type: string
           title: digest
-          description: The operation's signed digest. A receipt for one of several legs omits it.
+          description: The operation's signed digest. A receipt for one leg has it only if that is a whole transfer without an idempotency key.
+        kind:
+          title: kind
+          description: The legs of a capture or a closure are its payout. No other kind but a transfer has legs.
+          $ref: '#/components/schemas/cairn.v1.OperationKind'
+        firstId:
+          type: string
+          title: first_id
+          description: 'With STATUS_REPEATED or the reason "key_conflict": the operation that has used the idempotency key.'
+        hold:
+          title: hold
+          description: The hold that the operation created, captured or voided. Only a creation has more than its ID.
+          $ref: '#/components/schemas/cairn.v1.Hold'
+        hasOtherLegs:
+          type: boolean
+          title: has_other_legs
+          description: Whether the operation has legs that the list omits.
       title: Payment
       additionalProperties: false
       description: Payment is what certified blocks show about one operation.
@@ -3452,6 +3615,19 @@ components:
           title: placeholders_per_hour
           format: int64
           description: The unopened chains that it pays, and the new publishers that it contacts.
+        liveKeys:
+          type:
+            - integer
+            - string
+          title: live_keys
+          format: int64
+          description: 'From protocol version 4 on: the idempotency keys in use, and the total size of the open holds.'
+        holdBytes:
+          type:
+            - integer
+            - string
+          title: hold_bytes
+          format: int64
       title: Quota
       additionalProperties: false
       description: Quota limits what a chain can make every validator store without moving money.
@@ -3729,9 +3905,13 @@ components:
           type: string
           title: reference
           format: byte
+        relatedId:
+          type: string
+          title: related_id
+          description: The hold that was captured or voided, or the operation that was repeated.
       title: StatementRow
       additionalProperties: false
-      description: StatementRow is one change of a chain's balance.
+      description: StatementRow is one change of a chain's balance, or an event.
     cairn.v1.Status:
       type: string
       title: Status
@@ -3742,6 +3922,7 @@ components:
         - STATUS_DECLINED
         - STATUS_REFUNDED
         - STATUS_PARTIALLY_REFUNDED
+        - STATUS_REPEATED
       description: Status is the progress of an operation or of one leg.
     cairn.v1.StoreReservationsRequest:
       type: object
@@ -3908,6 +4089,15 @@ components:
         routing:
           title: routing
           $ref: '#/components/schemas/cairn.v1.Routing'
+        includeEvents:
+          type: boolean
+          title: include_events
+          description: Adds the rows of controls, holds and repeats, which change no balance.
+        reference:
+          type: string
+          title: reference
+          format: byte
+          description: If it is not empty, the statement has only the rows with exactly this reference.
       title: StreamStatementRequest
       additionalProperties: false
     cairn.v1.StreamStatementResponse:
@@ -3950,6 +4140,10 @@ components:
           type: boolean
           title: skip_recipient_check
           description: Skips the check that recipients exist. An unknown recipient then refunds.
+        includePayout:
+          type: boolean
+          title: include_payout
+          description: Asks for SubmitResult.payout. WAIT_CREDITED implies it.
       title: Submission
       additionalProperties: false
       description: Submission is one operation with its options.
@@ -4033,6 +4227,18 @@ components:
             $ref: '#/components/schemas/cairn.v1.CreditResult'
           title: credits
           description: 'With WAIT_CREDITED: one result for each leg, in order.'
+        firstId:
+          type: string
+          title: first_id
+          description: |-
+            Set if an earlier operation has used the idempotency key: its ID. This one then had no effect. With other
+             fields, it is declined with "key_conflict". Otherwise status and credits are those of the earlier operation.
+        payout:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.Leg'
+          title: payout
+          description: What a capture or a closure has paid, if that was requested. Its credits have the operation's own ID.
       title: SubmitResult
       additionalProperties: false
       description: SubmitResult answers one Submission.

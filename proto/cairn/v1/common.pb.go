@@ -122,6 +122,10 @@ const (
 	ErrorReason_ERROR_REASON_INVALID_PROOF ErrorReason = 18
 	// The chain has used its hourly quota of bytes that move no money.
 	ErrorReason_ERROR_REASON_QUOTA_EXCEEDED ErrorReason = 25
+	// The hold has been captured or voided, has expired, or never existed.
+	ErrorReason_ERROR_REASON_HOLD_NOT_OPEN ErrorReason = 26
+	// The hold has not been created, but still can be.
+	ErrorReason_ERROR_REASON_UNKNOWN_HOLD ErrorReason = 27
 	// The call has no credential that the node accepts.
 	ErrorReason_ERROR_REASON_UNAUTHENTICATED ErrorReason = 30
 	// The scope of the credential does not cover the call.
@@ -151,6 +155,8 @@ var (
 		17: "ERROR_REASON_UNAVAILABLE",
 		18: "ERROR_REASON_INVALID_PROOF",
 		25: "ERROR_REASON_QUOTA_EXCEEDED",
+		26: "ERROR_REASON_HOLD_NOT_OPEN",
+		27: "ERROR_REASON_UNKNOWN_HOLD",
 		30: "ERROR_REASON_UNAUTHENTICATED",
 		31: "ERROR_REASON_PERMISSION_DENIED",
 	}
@@ -175,6 +181,8 @@ var (
 		"ERROR_REASON_UNAVAILABLE":       17,
 		"ERROR_REASON_INVALID_PROOF":     18,
 		"ERROR_REASON_QUOTA_EXCEEDED":    25,
+		"ERROR_REASON_HOLD_NOT_OPEN":     26,
+		"ERROR_REASON_UNKNOWN_HOLD":      27,
 		"ERROR_REASON_UNAUTHENTICATED":   30,
 		"ERROR_REASON_PERMISSION_DENIED": 31,
 	}
@@ -559,7 +567,7 @@ const file_cairn_v1_common_proto_rawDesc = "" +
 	"\x18ERROR_EFFECT_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18ERROR_EFFECT_NOT_APPLIED\x10\x01\x12\x16\n" +
 	"\x12ERROR_EFFECT_FINAL\x10\x02\x12\x18\n" +
-	"\x14ERROR_EFFECT_UNKNOWN\x10\x03*\xb4\x05\n" +
+	"\x14ERROR_EFFECT_UNKNOWN\x10\x03*\xf3\x05\n" +
 	"\vErrorReason\x12\x1c\n" +
 	"\x18ERROR_REASON_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cERROR_REASON_INVALID_REQUEST\x10\x01\x12\"\n" +
@@ -581,7 +589,9 @@ const file_cairn_v1_common_proto_rawDesc = "" +
 	"\x16ERROR_REASON_NOT_FOUND\x10\x10\x12\x1c\n" +
 	"\x18ERROR_REASON_UNAVAILABLE\x10\x11\x12\x1e\n" +
 	"\x1aERROR_REASON_INVALID_PROOF\x10\x12\x12\x1f\n" +
-	"\x1bERROR_REASON_QUOTA_EXCEEDED\x10\x19\x12 \n" +
+	"\x1bERROR_REASON_QUOTA_EXCEEDED\x10\x19\x12\x1e\n" +
+	"\x1aERROR_REASON_HOLD_NOT_OPEN\x10\x1a\x12\x1d\n" +
+	"\x19ERROR_REASON_UNKNOWN_HOLD\x10\x1b\x12 \n" +
 	"\x1cERROR_REASON_UNAUTHENTICATED\x10\x1e\x12\"\n" +
 	"\x1eERROR_REASON_PERMISSION_DENIED\x10\x1f*^\n" +
 	"\aRouting\x12\x17\n" +

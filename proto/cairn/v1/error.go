@@ -27,6 +27,8 @@ var errorClasses = map[ErrorReason]errorClass{
 	ErrorReason_ERROR_REASON_QUOTA_EXCEEDED:    {connect.CodeResourceExhausted, effectNotApplied, false},
 	ErrorReason_ERROR_REASON_UNKNOWN_RECIPIENT: {connect.CodeNotFound, effectNotApplied, false},
 	ErrorReason_ERROR_REASON_EXPIRED:           {connect.CodeFailedPrecondition, effectFinal, false},
+	ErrorReason_ERROR_REASON_HOLD_NOT_OPEN:     {connect.CodeFailedPrecondition, effectFinal, false},
+	ErrorReason_ERROR_REASON_UNKNOWN_HOLD:      {connect.CodeNotFound, effectNotApplied, false},
 	ErrorReason_ERROR_REASON_CONFLICT:          {connect.CodeAlreadyExists, effectFinal, false},
 	ErrorReason_ERROR_REASON_OUTCOME_UNKNOWN:   {connect.CodeOutOfRange, effectUnknown, false},
 	ErrorReason_ERROR_REASON_OVERLOADED:        {connect.CodeResourceExhausted, effectNotApplied, true},

@@ -86,11 +86,21 @@ const (
 	OperationKind_OPERATION_KIND_CHANGE_OWNER     OperationKind = 7
 	OperationKind_OPERATION_KIND_OPEN_CHAIN       OperationKind = 8
 	OperationKind_OPERATION_KIND_CHANGE_COMMITTEE OperationKind = 9
-	// The remaining kinds need protocol version 2.
+	// The next four kinds need protocol version 2.
 	OperationKind_OPERATION_KIND_SET_QUOTA               OperationKind = 10
 	OperationKind_OPERATION_KIND_APPROVE_SUBSCRIBER      OperationKind = 11
 	OperationKind_OPERATION_KIND_REMOVE_SUBSCRIBER       OperationKind = 12
 	OperationKind_OPERATION_KIND_SET_SUBSCRIPTION_POLICY OperationKind = 13
+	// The remaining kinds need protocol version 4. The controller signs the next three and CLOSE_CHAIN.
+	OperationKind_OPERATION_KIND_FREEZE          OperationKind = 14
+	OperationKind_OPERATION_KIND_UNFREEZE        OperationKind = 15
+	OperationKind_OPERATION_KIND_RECOVER_OWNER   OperationKind = 16
+	OperationKind_OPERATION_KIND_CANCEL_RECOVERY OperationKind = 17
+	OperationKind_OPERATION_KIND_CLOSE_CHAIN     OperationKind = 18
+	OperationKind_OPERATION_KIND_CREATE_HOLD     OperationKind = 19
+	// The hold's resolver signs these.
+	OperationKind_OPERATION_KIND_CAPTURE_HOLD OperationKind = 20
+	OperationKind_OPERATION_KIND_VOID_HOLD    OperationKind = 21
 )
 
 // Enum value maps for OperationKind.
@@ -110,6 +120,14 @@ var (
 		11: "OPERATION_KIND_APPROVE_SUBSCRIBER",
 		12: "OPERATION_KIND_REMOVE_SUBSCRIBER",
 		13: "OPERATION_KIND_SET_SUBSCRIPTION_POLICY",
+		14: "OPERATION_KIND_FREEZE",
+		15: "OPERATION_KIND_UNFREEZE",
+		16: "OPERATION_KIND_RECOVER_OWNER",
+		17: "OPERATION_KIND_CANCEL_RECOVERY",
+		18: "OPERATION_KIND_CLOSE_CHAIN",
+		19: "OPERATION_KIND_CREATE_HOLD",
+		20: "OPERATION_KIND_CAPTURE_HOLD",
+		21: "OPERATION_KIND_VOID_HOLD",
 	}
 	OperationKind_value = map[string]int32{
 		"OPERATION_KIND_UNSPECIFIED":             0,
@@ -126,6 +144,14 @@ var (
 		"OPERATION_KIND_APPROVE_SUBSCRIBER":      11,
 		"OPERATION_KIND_REMOVE_SUBSCRIBER":       12,
 		"OPERATION_KIND_SET_SUBSCRIPTION_POLICY": 13,
+		"OPERATION_KIND_FREEZE":                  14,
+		"OPERATION_KIND_UNFREEZE":                15,
+		"OPERATION_KIND_RECOVER_OWNER":           16,
+		"OPERATION_KIND_CANCEL_RECOVERY":         17,
+		"OPERATION_KIND_CLOSE_CHAIN":             18,
+		"OPERATION_KIND_CREATE_HOLD":             19,
+		"OPERATION_KIND_CAPTURE_HOLD":            20,
+		"OPERATION_KIND_VOID_HOLD":               21,
 	}
 )
 
@@ -272,6 +298,62 @@ func (MessageKind) EnumDescriptor() ([]byte, []int) {
 	return file_cairn_v1_ledger_proto_rawDescGZIP(), []int{3}
 }
 
+// ChainStatus is what the controller has done to a chain.
+type ChainStatus int32
+
+const (
+	// Before protocol version 4, which has no controls.
+	ChainStatus_CHAIN_STATUS_UNSPECIFIED ChainStatus = 0
+	ChainStatus_CHAIN_STATUS_ACTIVE      ChainStatus = 1
+	// The owner's operations and captures are declined. Credits still arrive.
+	ChainStatus_CHAIN_STATUS_FROZEN ChainStatus = 2
+	// The owner's operations are declined, and credits are refunded.
+	ChainStatus_CHAIN_STATUS_CLOSED ChainStatus = 3
+)
+
+// Enum value maps for ChainStatus.
+var (
+	ChainStatus_name = map[int32]string{
+		0: "CHAIN_STATUS_UNSPECIFIED",
+		1: "CHAIN_STATUS_ACTIVE",
+		2: "CHAIN_STATUS_FROZEN",
+		3: "CHAIN_STATUS_CLOSED",
+	}
+	ChainStatus_value = map[string]int32{
+		"CHAIN_STATUS_UNSPECIFIED": 0,
+		"CHAIN_STATUS_ACTIVE":      1,
+		"CHAIN_STATUS_FROZEN":      2,
+		"CHAIN_STATUS_CLOSED":      3,
+	}
+)
+
+func (x ChainStatus) Enum() *ChainStatus {
+	p := new(ChainStatus)
+	*p = x
+	return p
+}
+
+func (x ChainStatus) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ChainStatus) Descriptor() protoreflect.EnumDescriptor {
+	return file_cairn_v1_ledger_proto_enumTypes[4].Descriptor()
+}
+
+func (ChainStatus) Type() protoreflect.EnumType {
+	return &file_cairn_v1_ledger_proto_enumTypes[4]
+}
+
+func (x ChainStatus) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ChainStatus.Descriptor instead.
+func (ChainStatus) EnumDescriptor() ([]byte, []int) {
+	return file_cairn_v1_ledger_proto_rawDescGZIP(), []int{4}
+}
+
 // Operation is a signed instruction to one chain. Keys, hashes and signatures
 // are hexadecimal throughout the API.
 type Operation struct {
@@ -280,15 +362,16 @@ type Operation struct {
 	// A UUIDv7 chosen by the caller. Its timestamp starts the time to live.
 	Id   string        `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	Kind OperationKind `protobuf:"varint,3,opt,name=kind,proto3,enum=cairn.v1.OperationKind" json:"kind,omitempty"`
-	// For a transfer. All legs apply or none does.
+	// For a transfer or a new hold. All legs apply or none does.
 	Legs []*Leg `protobuf:"bytes,4,rep,name=legs,proto3" json:"legs,omitempty"`
 	// The record's name, to set or delete a record.
 	Key []byte `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
 	// The record's value, or the event to publish.
 	Value []byte `protobuf:"bytes,6,opt,name=value,proto3" json:"value,omitempty"`
 	// The publisher, to subscribe or unsubscribe. The subscriber, to approve or remove one.
+	// The recipient of the balance, to close a chain.
 	Target uint64 `protobuf:"varint,7,opt,name=target,proto3" json:"target,omitempty"`
-	// The new owner's public key, to change the owner or open a chain.
+	// The new owner's public key, to change or recover the owner or to open a chain.
 	Owner string `protobuf:"bytes,8,opt,name=owner,proto3" json:"owner,omitempty"`
 	// The kind of the chain to open.
 	ChainKind ChainKind `protobuf:"varint,9,opt,name=chain_kind,json=chainKind,proto3,enum=cairn.v1.ChainKind" json:"chain_kind,omitempty"`
@@ -300,8 +383,21 @@ type Operation struct {
 	Quota *Quota `protobuf:"bytes,12,opt,name=quota,proto3" json:"quota,omitempty"`
 	// To set the subscription policy.
 	SubscriptionPolicy SubscriptionPolicy `protobuf:"varint,13,opt,name=subscription_policy,json=subscriptionPolicy,proto3,enum=cairn.v1.SubscriptionPolicy" json:"subscription_policy,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// To capture or void a hold: the ID of the operation that created it. chain is its payer.
+	Hold string `protobuf:"bytes,14,opt,name=hold,proto3" json:"hold,omitempty"`
+	// To capture a hold: the amount of each leg, which may be 0. If it is empty, all legs are paid in full.
+	Amounts []uint64 `protobuf:"varint,15,rep,packed,name=amounts,proto3" json:"amounts,omitempty"`
+	// For a new hold: the last time at which it can be captured, in Unix milliseconds.
+	DeadlineMs int64 `protobuf:"varint,16,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	// For a new hold: the public key that may capture or void it.
+	Resolver string `protobuf:"bytes,17,opt,name=resolver,proto3" json:"resolver,omitempty"`
+	// Optional, for a transfer or a new hold: up to 255 bytes, such as an order ID. A later operation
+	// of the chain with this key and the same legs returns this one, whatever its ID.
+	IdempotencyKey []byte `protobuf:"bytes,18,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	// With idempotency_key: how long the key stays in use, at most 24 hours.
+	IdempotencyLifetimeMs int64 `protobuf:"varint,19,opt,name=idempotency_lifetime_ms,json=idempotencyLifetimeMs,proto3" json:"idempotency_lifetime_ms,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Operation) Reset() {
@@ -425,6 +521,48 @@ func (x *Operation) GetSubscriptionPolicy() SubscriptionPolicy {
 	return SubscriptionPolicy_SUBSCRIPTION_POLICY_UNSPECIFIED
 }
 
+func (x *Operation) GetHold() string {
+	if x != nil {
+		return x.Hold
+	}
+	return ""
+}
+
+func (x *Operation) GetAmounts() []uint64 {
+	if x != nil {
+		return x.Amounts
+	}
+	return nil
+}
+
+func (x *Operation) GetDeadlineMs() int64 {
+	if x != nil {
+		return x.DeadlineMs
+	}
+	return 0
+}
+
+func (x *Operation) GetResolver() string {
+	if x != nil {
+		return x.Resolver
+	}
+	return ""
+}
+
+func (x *Operation) GetIdempotencyKey() []byte {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return nil
+}
+
+func (x *Operation) GetIdempotencyLifetimeMs() int64 {
+	if x != nil {
+		return x.IdempotencyLifetimeMs
+	}
+	return 0
+}
+
 // Quota limits what a chain can make every validator store without moving money.
 type Quota struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -434,8 +572,11 @@ type Quota struct {
 	UnpaidBytesPerHour uint64 `protobuf:"varint,2,opt,name=unpaid_bytes_per_hour,json=unpaidBytesPerHour,proto3" json:"unpaid_bytes_per_hour,omitempty"`
 	// The unopened chains that it pays, and the new publishers that it contacts.
 	PlaceholdersPerHour uint64 `protobuf:"varint,3,opt,name=placeholders_per_hour,json=placeholdersPerHour,proto3" json:"placeholders_per_hour,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// From protocol version 4 on: the idempotency keys in use, and the total size of the open holds.
+	LiveKeys      uint64 `protobuf:"varint,4,opt,name=live_keys,json=liveKeys,proto3" json:"live_keys,omitempty"`
+	HoldBytes     uint64 `protobuf:"varint,5,opt,name=hold_bytes,json=holdBytes,proto3" json:"hold_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Quota) Reset() {
@@ -485,6 +626,20 @@ func (x *Quota) GetUnpaidBytesPerHour() uint64 {
 func (x *Quota) GetPlaceholdersPerHour() uint64 {
 	if x != nil {
 		return x.PlaceholdersPerHour
+	}
+	return 0
+}
+
+func (x *Quota) GetLiveKeys() uint64 {
+	if x != nil {
+		return x.LiveKeys
+	}
+	return 0
+}
+
+func (x *Quota) GetHoldBytes() uint64 {
+	if x != nil {
+		return x.HoldBytes
 	}
 	return 0
 }
@@ -689,8 +844,14 @@ type ExecutedOperation struct {
 	Operation *Operation             `protobuf:"bytes,1,opt,name=operation,proto3" json:"operation,omitempty"`
 	// Empty if the operation was applied.
 	DeclineReason string `protobuf:"bytes,2,opt,name=decline_reason,json=declineReason,proto3" json:"decline_reason,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// What a capture or a closure has paid. It omits the legs that were captured with 0.
+	Payout []*Leg `protobuf:"bytes,3,rep,name=payout,proto3" json:"payout,omitempty"`
+	// With the reasons "repeated" and "key_conflict": the operation that has used the idempotency key.
+	FirstId string `protobuf:"bytes,4,opt,name=first_id,json=firstId,proto3" json:"first_id,omitempty"`
+	// For an applied recovery: when the new owner key takes effect.
+	RecoveryTimeMs int64 `protobuf:"varint,5,opt,name=recovery_time_ms,json=recoveryTimeMs,proto3" json:"recovery_time_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ExecutedOperation) Reset() {
@@ -735,6 +896,27 @@ func (x *ExecutedOperation) GetDeclineReason() string {
 		return x.DeclineReason
 	}
 	return ""
+}
+
+func (x *ExecutedOperation) GetPayout() []*Leg {
+	if x != nil {
+		return x.Payout
+	}
+	return nil
+}
+
+func (x *ExecutedOperation) GetFirstId() string {
+	if x != nil {
+		return x.FirstId
+	}
+	return ""
+}
+
+func (x *ExecutedOperation) GetRecoveryTimeMs() int64 {
+	if x != nil {
+		return x.RecoveryTimeMs
+	}
+	return 0
 }
 
 // Block is one step of one chain.
@@ -1113,8 +1295,16 @@ type Chain struct {
 	Quota               *Quota             `protobuf:"bytes,12,opt,name=quota,proto3" json:"quota,omitempty"`
 	SubscriptionPolicy  SubscriptionPolicy `protobuf:"varint,13,opt,name=subscription_policy,json=subscriptionPolicy,proto3,enum=cairn.v1.SubscriptionPolicy" json:"subscription_policy,omitempty"`
 	ApprovedSubscribers []uint64           `protobuf:"varint,14,rep,packed,name=approved_subscribers,json=approvedSubscribers,proto3" json:"approved_subscribers,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	Status              ChainStatus        `protobuf:"varint,15,opt,name=status,proto3,enum=cairn.v1.ChainStatus" json:"status,omitempty"`
+	// The part of balance that holds reserve. The owner can spend only the rest.
+	Held uint64 `protobuf:"varint,16,opt,name=held,proto3" json:"held,omitempty"`
+	// The open holds, sorted by ID.
+	Holds []*Hold `protobuf:"bytes,17,rep,name=holds,proto3" json:"holds,omitempty"`
+	// While a recovery is pending: the key that replaces owner, and when it does.
+	RecoveredOwner string `protobuf:"bytes,18,opt,name=recovered_owner,json=recoveredOwner,proto3" json:"recovered_owner,omitempty"`
+	RecoveryTimeMs int64  `protobuf:"varint,19,opt,name=recovery_time_ms,json=recoveryTimeMs,proto3" json:"recovery_time_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Chain) Reset() {
@@ -1245,6 +1435,112 @@ func (x *Chain) GetApprovedSubscribers() []uint64 {
 	return nil
 }
 
+func (x *Chain) GetStatus() ChainStatus {
+	if x != nil {
+		return x.Status
+	}
+	return ChainStatus_CHAIN_STATUS_UNSPECIFIED
+}
+
+func (x *Chain) GetHeld() uint64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
+func (x *Chain) GetHolds() []*Hold {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
+func (x *Chain) GetRecoveredOwner() string {
+	if x != nil {
+		return x.RecoveredOwner
+	}
+	return ""
+}
+
+func (x *Chain) GetRecoveryTimeMs() int64 {
+	if x != nil {
+		return x.RecoveryTimeMs
+	}
+	return 0
+}
+
+// Hold reserves a part of its payer's balance for legs, until it is captured or voided or its deadline passes.
+type Hold struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ID of the operation that created it.
+	Id         string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Legs       []*Leg `protobuf:"bytes,2,rep,name=legs,proto3" json:"legs,omitempty"`
+	DeadlineMs int64  `protobuf:"varint,3,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	// The public key that may capture or void it.
+	Resolver      string `protobuf:"bytes,4,opt,name=resolver,proto3" json:"resolver,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hold) Reset() {
+	*x = Hold{}
+	mi := &file_cairn_v1_ledger_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hold) ProtoMessage() {}
+
+func (x *Hold) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_ledger_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hold.ProtoReflect.Descriptor instead.
+func (*Hold) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_ledger_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Hold) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Hold) GetLegs() []*Leg {
+	if x != nil {
+		return x.Legs
+	}
+	return nil
+}
+
+func (x *Hold) GetDeadlineMs() int64 {
+	if x != nil {
+		return x.DeadlineMs
+	}
+	return 0
+}
+
+func (x *Hold) GetResolver() string {
+	if x != nil {
+		return x.Resolver
+	}
+	return ""
+}
+
 // OutboxEntry is an unacknowledged message and the block that sent it.
 type OutboxEntry struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1260,7 +1556,7 @@ type OutboxEntry struct {
 
 func (x *OutboxEntry) Reset() {
 	*x = OutboxEntry{}
-	mi := &file_cairn_v1_ledger_proto_msgTypes[10]
+	mi := &file_cairn_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1568,7 @@ func (x *OutboxEntry) String() string {
 func (*OutboxEntry) ProtoMessage() {}
 
 func (x *OutboxEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_ledger_proto_msgTypes[10]
+	mi := &file_cairn_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1581,7 @@ func (x *OutboxEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutboxEntry.ProtoReflect.Descriptor instead.
 func (*OutboxEntry) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_cairn_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OutboxEntry) GetMessage() *Message {
@@ -1320,7 +1616,7 @@ var File_cairn_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x15cairn/v1/ledger.proto\x12\bcairn.v1\"\xca\x03\n" +
+	"\x15cairn/v1/ledger.proto\x12\bcairn.v1\"\x96\x05\n" +
 	"\tOperation\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12+\n" +
@@ -1336,11 +1632,21 @@ const file_cairn_v1_ledger_proto_rawDesc = "" +
 	" \x01(\fR\x0fcommitteeChange\x12\x1c\n" +
 	"\tsignature\x18\v \x01(\tR\tsignature\x12%\n" +
 	"\x05quota\x18\f \x01(\v2\x0f.cairn.v1.QuotaR\x05quota\x12M\n" +
-	"\x13subscription_policy\x18\r \x01(\x0e2\x1c.cairn.v1.SubscriptionPolicyR\x12subscriptionPolicy\"\x91\x01\n" +
+	"\x13subscription_policy\x18\r \x01(\x0e2\x1c.cairn.v1.SubscriptionPolicyR\x12subscriptionPolicy\x12\x12\n" +
+	"\x04hold\x18\x0e \x01(\tR\x04hold\x12\x18\n" +
+	"\aamounts\x18\x0f \x03(\x04R\aamounts\x12\x1f\n" +
+	"\vdeadline_ms\x18\x10 \x01(\x03R\n" +
+	"deadlineMs\x12\x1a\n" +
+	"\bresolver\x18\x11 \x01(\tR\bresolver\x12'\n" +
+	"\x0fidempotency_key\x18\x12 \x01(\fR\x0eidempotencyKey\x126\n" +
+	"\x17idempotency_lifetime_ms\x18\x13 \x01(\x03R\x15idempotencyLifetimeMs\"\xcd\x01\n" +
 	"\x05Quota\x12!\n" +
 	"\frecord_bytes\x18\x01 \x01(\x04R\vrecordBytes\x121\n" +
 	"\x15unpaid_bytes_per_hour\x18\x02 \x01(\x04R\x12unpaidBytesPerHour\x122\n" +
-	"\x15placeholders_per_hour\x18\x03 \x01(\x04R\x13placeholdersPerHour\"x\n" +
+	"\x15placeholders_per_hour\x18\x03 \x01(\x04R\x13placeholdersPerHour\x12\x1b\n" +
+	"\tlive_keys\x18\x04 \x01(\x04R\bliveKeys\x12\x1d\n" +
+	"\n" +
+	"hold_bytes\x18\x05 \x01(\x04R\tholdBytes\"x\n" +
 	"\x03Leg\x12\x1c\n" +
 	"\trecipient\x18\x01 \x01(\x04R\trecipient\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12\x15\n" +
@@ -1359,10 +1665,13 @@ const file_cairn_v1_ledger_proto_rawDesc = "" +
 	"\x0ffinal_recipient\x18\t \x01(\x04H\x00R\x0efinalRecipient\x88\x01\x01\x12\x12\n" +
 	"\x04data\x18\n" +
 	" \x01(\fR\x04dataB\x12\n" +
-	"\x10_final_recipient\"m\n" +
+	"\x10_final_recipient\"\xd9\x01\n" +
 	"\x11ExecutedOperation\x121\n" +
 	"\toperation\x18\x01 \x01(\v2\x13.cairn.v1.OperationR\toperation\x12%\n" +
-	"\x0edecline_reason\x18\x02 \x01(\tR\rdeclineReason\"\x92\x03\n" +
+	"\x0edecline_reason\x18\x02 \x01(\tR\rdeclineReason\x12%\n" +
+	"\x06payout\x18\x03 \x03(\v2\r.cairn.v1.LegR\x06payout\x12\x19\n" +
+	"\bfirst_id\x18\x04 \x01(\tR\afirstId\x12(\n" +
+	"\x10recovery_time_ms\x18\x05 \x01(\x03R\x0erecoveryTimeMs\"\x92\x03\n" +
 	"\x05Block\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x12\n" +
@@ -1400,7 +1709,7 @@ const file_cairn_v1_ledger_proto_rawDesc = "" +
 	"\rincoming_acks\x18\b \x03(\v2\r.cairn.v1.AckR\fincomingAcks\x12'\n" +
 	"\x06blocks\x18\t \x03(\v2\x0f.cairn.v1.BlockR\x06blocks\x120\n" +
 	"\femitted_acks\x18\n" +
-	" \x03(\v2\r.cairn.v1.AckR\vemittedAcks\"\x8a\x04\n" +
+	" \x03(\v2\r.cairn.v1.AckR\vemittedAcks\"\xc6\x05\n" +
 	"\x05Chain\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x13.cairn.v1.ChainKindR\x04kind\x12\x14\n" +
@@ -1418,7 +1727,18 @@ const file_cairn_v1_ledger_proto_rawDesc = "" +
 	"\vsubscribers\x18\v \x03(\x04R\vsubscribers\x12%\n" +
 	"\x05quota\x18\f \x01(\v2\x0f.cairn.v1.QuotaR\x05quota\x12M\n" +
 	"\x13subscription_policy\x18\r \x01(\x0e2\x1c.cairn.v1.SubscriptionPolicyR\x12subscriptionPolicy\x121\n" +
-	"\x14approved_subscribers\x18\x0e \x03(\x04R\x13approvedSubscribers\"\xa3\x01\n" +
+	"\x14approved_subscribers\x18\x0e \x03(\x04R\x13approvedSubscribers\x12-\n" +
+	"\x06status\x18\x0f \x01(\x0e2\x15.cairn.v1.ChainStatusR\x06status\x12\x12\n" +
+	"\x04held\x18\x10 \x01(\x04R\x04held\x12$\n" +
+	"\x05holds\x18\x11 \x03(\v2\x0e.cairn.v1.HoldR\x05holds\x12'\n" +
+	"\x0frecovered_owner\x18\x12 \x01(\tR\x0erecoveredOwner\x12(\n" +
+	"\x10recovery_time_ms\x18\x13 \x01(\x03R\x0erecoveryTimeMs\"v\n" +
+	"\x04Hold\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12!\n" +
+	"\x04legs\x18\x02 \x03(\v2\r.cairn.v1.LegR\x04legs\x12\x1f\n" +
+	"\vdeadline_ms\x18\x03 \x01(\x03R\n" +
+	"deadlineMs\x12\x1a\n" +
+	"\bresolver\x18\x04 \x01(\tR\bresolver\"\xa3\x01\n" +
 	"\vOutboxEntry\x12+\n" +
 	"\amessage\x18\x01 \x01(\v2\x11.cairn.v1.MessageR\amessage\x12!\n" +
 	"\fblock_height\x18\x02 \x01(\x04R\vblockHeight\x12!\n" +
@@ -1427,7 +1747,7 @@ const file_cairn_v1_ledger_proto_rawDesc = "" +
 	"\x12SubscriptionPolicy\x12#\n" +
 	"\x1fSUBSCRIPTION_POLICY_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18SUBSCRIPTION_POLICY_OPEN\x10\x01\x12 \n" +
-	"\x1cSUBSCRIPTION_POLICY_APPROVED\x10\x02*\xe3\x03\n" +
+	"\x1cSUBSCRIPTION_POLICY_APPROVED\x10\x02*\xe0\x05\n" +
 	"\rOperationKind\x12\x1e\n" +
 	"\x1aOPERATION_KIND_UNSPECIFIED\x10\x00\x12\x1b\n" +
 	"\x17OPERATION_KIND_TRANSFER\x10\x01\x12\x1d\n" +
@@ -1443,7 +1763,15 @@ const file_cairn_v1_ledger_proto_rawDesc = "" +
 	"\x12%\n" +
 	"!OPERATION_KIND_APPROVE_SUBSCRIBER\x10\v\x12$\n" +
 	" OPERATION_KIND_REMOVE_SUBSCRIBER\x10\f\x12*\n" +
-	"&OPERATION_KIND_SET_SUBSCRIPTION_POLICY\x10\r*\x87\x01\n" +
+	"&OPERATION_KIND_SET_SUBSCRIPTION_POLICY\x10\r\x12\x19\n" +
+	"\x15OPERATION_KIND_FREEZE\x10\x0e\x12\x1b\n" +
+	"\x17OPERATION_KIND_UNFREEZE\x10\x0f\x12 \n" +
+	"\x1cOPERATION_KIND_RECOVER_OWNER\x10\x10\x12\"\n" +
+	"\x1eOPERATION_KIND_CANCEL_RECOVERY\x10\x11\x12\x1e\n" +
+	"\x1aOPERATION_KIND_CLOSE_CHAIN\x10\x12\x12\x1e\n" +
+	"\x1aOPERATION_KIND_CREATE_HOLD\x10\x13\x12\x1f\n" +
+	"\x1bOPERATION_KIND_CAPTURE_HOLD\x10\x14\x12\x1c\n" +
+	"\x18OPERATION_KIND_VOID_HOLD\x10\x15*\x87\x01\n" +
 	"\tChainKind\x12\x1a\n" +
 	"\x16CHAIN_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12CHAIN_KIND_ACCOUNT\x10\x01\x12\x14\n" +
@@ -1456,7 +1784,12 @@ const file_cairn_v1_ledger_proto_rawDesc = "" +
 	"\x13MESSAGE_KIND_REFUND\x10\x02\x12\x16\n" +
 	"\x12MESSAGE_KIND_EVENT\x10\x03\x12\x1a\n" +
 	"\x16MESSAGE_KIND_SUBSCRIBE\x10\x04\x12\x1c\n" +
-	"\x18MESSAGE_KIND_UNSUBSCRIBE\x10\x05B5Z3github.com/corvane-pay/cairn/proto/cairn/v1;cairnv1b\x06proto3"
+	"\x18MESSAGE_KIND_UNSUBSCRIBE\x10\x05*v\n" +
+	"\vChainStatus\x12\x1c\n" +
+	"\x18CHAIN_STATUS_UNSPECIFIED\x10\x00\x12\x17\n" +
+	"\x13CHAIN_STATUS_ACTIVE\x10\x01\x12\x17\n" +
+	"\x13CHAIN_STATUS_FROZEN\x10\x02\x12\x17\n" +
+	"\x13CHAIN_STATUS_CLOSED\x10\x03B5Z3github.com/corvane-pay/cairn/proto/cairn/v1;cairnv1b\x06proto3"
 
 var (
 	file_cairn_v1_ledger_proto_rawDescOnce sync.Once
@@ -1470,49 +1803,55 @@ func file_cairn_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_cairn_v1_ledger_proto_rawDescData
 }
 
-var file_cairn_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_cairn_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_cairn_v1_ledger_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_cairn_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_cairn_v1_ledger_proto_goTypes = []any{
 	(SubscriptionPolicy)(0),   // 0: cairn.v1.SubscriptionPolicy
 	(OperationKind)(0),        // 1: cairn.v1.OperationKind
 	(ChainKind)(0),            // 2: cairn.v1.ChainKind
 	(MessageKind)(0),          // 3: cairn.v1.MessageKind
-	(*Operation)(nil),         // 4: cairn.v1.Operation
-	(*Quota)(nil),             // 5: cairn.v1.Quota
-	(*Leg)(nil),               // 6: cairn.v1.Leg
-	(*Message)(nil),           // 7: cairn.v1.Message
-	(*ExecutedOperation)(nil), // 8: cairn.v1.ExecutedOperation
-	(*Block)(nil),             // 9: cairn.v1.Block
-	(*Checkpoint)(nil),        // 10: cairn.v1.Checkpoint
-	(*Ack)(nil),               // 11: cairn.v1.Ack
-	(*Batch)(nil),             // 12: cairn.v1.Batch
-	(*Chain)(nil),             // 13: cairn.v1.Chain
-	(*OutboxEntry)(nil),       // 14: cairn.v1.OutboxEntry
+	(ChainStatus)(0),          // 4: cairn.v1.ChainStatus
+	(*Operation)(nil),         // 5: cairn.v1.Operation
+	(*Quota)(nil),             // 6: cairn.v1.Quota
+	(*Leg)(nil),               // 7: cairn.v1.Leg
+	(*Message)(nil),           // 8: cairn.v1.Message
+	(*ExecutedOperation)(nil), // 9: cairn.v1.ExecutedOperation
+	(*Block)(nil),             // 10: cairn.v1.Block
+	(*Checkpoint)(nil),        // 11: cairn.v1.Checkpoint
+	(*Ack)(nil),               // 12: cairn.v1.Ack
+	(*Batch)(nil),             // 13: cairn.v1.Batch
+	(*Chain)(nil),             // 14: cairn.v1.Chain
+	(*Hold)(nil),              // 15: cairn.v1.Hold
+	(*OutboxEntry)(nil),       // 16: cairn.v1.OutboxEntry
 }
 var file_cairn_v1_ledger_proto_depIdxs = []int32{
 	1,  // 0: cairn.v1.Operation.kind:type_name -> cairn.v1.OperationKind
-	6,  // 1: cairn.v1.Operation.legs:type_name -> cairn.v1.Leg
+	7,  // 1: cairn.v1.Operation.legs:type_name -> cairn.v1.Leg
 	2,  // 2: cairn.v1.Operation.chain_kind:type_name -> cairn.v1.ChainKind
-	5,  // 3: cairn.v1.Operation.quota:type_name -> cairn.v1.Quota
+	6,  // 3: cairn.v1.Operation.quota:type_name -> cairn.v1.Quota
 	0,  // 4: cairn.v1.Operation.subscription_policy:type_name -> cairn.v1.SubscriptionPolicy
 	3,  // 5: cairn.v1.Message.kind:type_name -> cairn.v1.MessageKind
-	4,  // 6: cairn.v1.ExecutedOperation.operation:type_name -> cairn.v1.Operation
-	7,  // 7: cairn.v1.Block.consumed:type_name -> cairn.v1.Message
-	8,  // 8: cairn.v1.Block.operations:type_name -> cairn.v1.ExecutedOperation
-	7,  // 9: cairn.v1.Block.outgoing:type_name -> cairn.v1.Message
-	10, // 10: cairn.v1.Block.checkpoint:type_name -> cairn.v1.Checkpoint
-	11, // 11: cairn.v1.Batch.incoming_acks:type_name -> cairn.v1.Ack
-	9,  // 12: cairn.v1.Batch.blocks:type_name -> cairn.v1.Block
-	11, // 13: cairn.v1.Batch.emitted_acks:type_name -> cairn.v1.Ack
-	2,  // 14: cairn.v1.Chain.kind:type_name -> cairn.v1.ChainKind
-	5,  // 15: cairn.v1.Chain.quota:type_name -> cairn.v1.Quota
-	0,  // 16: cairn.v1.Chain.subscription_policy:type_name -> cairn.v1.SubscriptionPolicy
-	7,  // 17: cairn.v1.OutboxEntry.message:type_name -> cairn.v1.Message
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	5,  // 6: cairn.v1.ExecutedOperation.operation:type_name -> cairn.v1.Operation
+	7,  // 7: cairn.v1.ExecutedOperation.payout:type_name -> cairn.v1.Leg
+	8,  // 8: cairn.v1.Block.consumed:type_name -> cairn.v1.Message
+	9,  // 9: cairn.v1.Block.operations:type_name -> cairn.v1.ExecutedOperation
+	8,  // 10: cairn.v1.Block.outgoing:type_name -> cairn.v1.Message
+	11, // 11: cairn.v1.Block.checkpoint:type_name -> cairn.v1.Checkpoint
+	12, // 12: cairn.v1.Batch.incoming_acks:type_name -> cairn.v1.Ack
+	10, // 13: cairn.v1.Batch.blocks:type_name -> cairn.v1.Block
+	12, // 14: cairn.v1.Batch.emitted_acks:type_name -> cairn.v1.Ack
+	2,  // 15: cairn.v1.Chain.kind:type_name -> cairn.v1.ChainKind
+	6,  // 16: cairn.v1.Chain.quota:type_name -> cairn.v1.Quota
+	0,  // 17: cairn.v1.Chain.subscription_policy:type_name -> cairn.v1.SubscriptionPolicy
+	4,  // 18: cairn.v1.Chain.status:type_name -> cairn.v1.ChainStatus
+	15, // 19: cairn.v1.Chain.holds:type_name -> cairn.v1.Hold
+	7,  // 20: cairn.v1.Hold.legs:type_name -> cairn.v1.Leg
+	8,  // 21: cairn.v1.OutboxEntry.message:type_name -> cairn.v1.Message
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_ledger_proto_init() }
@@ -1527,8 +1866,8 @@ func file_cairn_v1_ledger_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_ledger_proto_rawDesc), len(file_cairn_v1_ledger_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   11,
+			NumEnums:      5,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -164,8 +164,12 @@ type Committee struct {
 	GovernanceThreshold uint32                 `protobuf:"varint,5,opt,name=governance_threshold,json=governanceThreshold,proto3" json:"governance_threshold,omitempty"`
 	RegistrarKey        string                 `protobuf:"bytes,6,opt,name=registrar_key,json=registrarKey,proto3" json:"registrar_key,omitempty"`
 	ProtocolVersion     uint32                 `protobuf:"varint,7,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The key that freezes, recovers and closes chains, if governance has set one.
+	ControllerKey string `protobuf:"bytes,8,opt,name=controller_key,json=controllerKey,proto3" json:"controller_key,omitempty"`
+	// With controller_key: the time in which an owner can cancel a recovery.
+	RecoveryDelayMs int64 `protobuf:"varint,9,opt,name=recovery_delay_ms,json=recoveryDelayMs,proto3" json:"recovery_delay_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Committee) Reset() {
@@ -243,6 +247,20 @@ func (x *Committee) GetRegistrarKey() string {
 func (x *Committee) GetProtocolVersion() uint32 {
 	if x != nil {
 		return x.ProtocolVersion
+	}
+	return 0
+}
+
+func (x *Committee) GetControllerKey() string {
+	if x != nil {
+		return x.ControllerKey
+	}
+	return ""
+}
+
+func (x *Committee) GetRecoveryDelayMs() int64 {
+	if x != nil {
+		return x.RecoveryDelayMs
 	}
 	return 0
 }
@@ -579,7 +597,7 @@ const file_cairn_v1_network_proto_rawDesc = "" +
 	"\aarchive\x18\x05 \x01(\bR\aarchive\".\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\"\x91\x02\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"\xe4\x02\n" +
 	"\tCommittee\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12*\n" +
 	"\amembers\x18\x02 \x03(\v2\x10.cairn.v1.MemberR\amembers\x12\x16\n" +
@@ -587,7 +605,9 @@ const file_cairn_v1_network_proto_rawDesc = "" +
 	"\x0fgovernance_keys\x18\x04 \x03(\tR\x0egovernanceKeys\x121\n" +
 	"\x14governance_threshold\x18\x05 \x01(\rR\x13governanceThreshold\x12#\n" +
 	"\rregistrar_key\x18\x06 \x01(\tR\fregistrarKey\x12)\n" +
-	"\x10protocol_version\x18\a \x01(\rR\x0fprotocolVersion\"\x13\n" +
+	"\x10protocol_version\x18\a \x01(\rR\x0fprotocolVersion\x12%\n" +
+	"\x0econtroller_key\x18\b \x01(\tR\rcontrollerKey\x12*\n" +
+	"\x11recovery_delay_ms\x18\t \x01(\x03R\x0frecoveryDelayMs\"\x13\n" +
 	"\x11GetNetworkRequest\"\x85\x03\n" +
 	"\x12GetNetworkResponse\x12\x1d\n" +
 	"\n" +

@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// EntryKind says why money entered or left a chain.
+// EntryKind says why money entered or left a chain, or what else happened to the account.
 type EntryKind int32
 
 const (
@@ -32,25 +32,57 @@ const (
 	EntryKind_ENTRY_KIND_FORWARDED       EntryKind = 3
 	EntryKind_ENTRY_KIND_REFUND_SENT     EntryKind = 4
 	EntryKind_ENTRY_KIND_REFUND_RECEIVED EntryKind = 5
+	// The remaining kinds change no balance. Only a statement with include_events has them.
+	EntryKind_ENTRY_KIND_FROZEN             EntryKind = 6
+	EntryKind_ENTRY_KIND_UNFROZEN           EntryKind = 7
+	EntryKind_ENTRY_KIND_RECOVERY_STARTED   EntryKind = 8
+	EntryKind_ENTRY_KIND_RECOVERY_CANCELLED EntryKind = 9
+	// The sweep is an ENTRY_KIND_SENT with the same ID.
+	EntryKind_ENTRY_KIND_CLOSED EntryKind = 10
+	// One for each leg of a new hold, with the reserved amount.
+	EntryKind_ENTRY_KIND_HOLD_CREATED EntryKind = 11
+	// Each paid leg is an ENTRY_KIND_SENT with the same ID.
+	EntryKind_ENTRY_KIND_HOLD_CAPTURED EntryKind = 12
+	EntryKind_ENTRY_KIND_HOLD_VOIDED   EntryKind = 13
+	// An operation had no effect, because it repeated an idempotency key.
+	EntryKind_ENTRY_KIND_REPEATED EntryKind = 14
 )
 
 // Enum value maps for EntryKind.
 var (
 	EntryKind_name = map[int32]string{
-		0: "ENTRY_KIND_UNSPECIFIED",
-		1: "ENTRY_KIND_SENT",
-		2: "ENTRY_KIND_RECEIVED",
-		3: "ENTRY_KIND_FORWARDED",
-		4: "ENTRY_KIND_REFUND_SENT",
-		5: "ENTRY_KIND_REFUND_RECEIVED",
+		0:  "ENTRY_KIND_UNSPECIFIED",
+		1:  "ENTRY_KIND_SENT",
+		2:  "ENTRY_KIND_RECEIVED",
+		3:  "ENTRY_KIND_FORWARDED",
+		4:  "ENTRY_KIND_REFUND_SENT",
+		5:  "ENTRY_KIND_REFUND_RECEIVED",
+		6:  "ENTRY_KIND_FROZEN",
+		7:  "ENTRY_KIND_UNFROZEN",
+		8:  "ENTRY_KIND_RECOVERY_STARTED",
+		9:  "ENTRY_KIND_RECOVERY_CANCELLED",
+		10: "ENTRY_KIND_CLOSED",
+		11: "ENTRY_KIND_HOLD_CREATED",
+		12: "ENTRY_KIND_HOLD_CAPTURED",
+		13: "ENTRY_KIND_HOLD_VOIDED",
+		14: "ENTRY_KIND_REPEATED",
 	}
 	EntryKind_value = map[string]int32{
-		"ENTRY_KIND_UNSPECIFIED":     0,
-		"ENTRY_KIND_SENT":            1,
-		"ENTRY_KIND_RECEIVED":        2,
-		"ENTRY_KIND_FORWARDED":       3,
-		"ENTRY_KIND_REFUND_SENT":     4,
-		"ENTRY_KIND_REFUND_RECEIVED": 5,
+		"ENTRY_KIND_UNSPECIFIED":        0,
+		"ENTRY_KIND_SENT":               1,
+		"ENTRY_KIND_RECEIVED":           2,
+		"ENTRY_KIND_FORWARDED":          3,
+		"ENTRY_KIND_REFUND_SENT":        4,
+		"ENTRY_KIND_REFUND_RECEIVED":    5,
+		"ENTRY_KIND_FROZEN":             6,
+		"ENTRY_KIND_UNFROZEN":           7,
+		"ENTRY_KIND_RECOVERY_STARTED":   8,
+		"ENTRY_KIND_RECOVERY_CANCELLED": 9,
+		"ENTRY_KIND_CLOSED":             10,
+		"ENTRY_KIND_HOLD_CREATED":       11,
+		"ENTRY_KIND_HOLD_CAPTURED":      12,
+		"ENTRY_KIND_HOLD_VOIDED":        13,
+		"ENTRY_KIND_REPEATED":           14,
 	}
 )
 
@@ -94,8 +126,16 @@ type Payment struct {
 	BatchHeight   uint64        `protobuf:"varint,6,opt,name=batch_height,json=batchHeight,proto3" json:"batch_height,omitempty"`
 	TimestampMs   int64         `protobuf:"varint,7,opt,name=timestamp_ms,json=timestampMs,proto3" json:"timestamp_ms,omitempty"`
 	Legs          []*PaymentLeg `protobuf:"bytes,8,rep,name=legs,proto3" json:"legs,omitempty"`
-	// The operation's signed digest. A receipt for one of several legs omits it.
-	Digest        string `protobuf:"bytes,9,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The operation's signed digest. A receipt for one leg has it only if that is a whole transfer without an idempotency key.
+	Digest string `protobuf:"bytes,9,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The legs of a capture or a closure are its payout. No other kind but a transfer has legs.
+	Kind OperationKind `protobuf:"varint,10,opt,name=kind,proto3,enum=cairn.v1.OperationKind" json:"kind,omitempty"`
+	// With STATUS_REPEATED or the reason "key_conflict": the operation that has used the idempotency key.
+	FirstId string `protobuf:"bytes,11,opt,name=first_id,json=firstId,proto3" json:"first_id,omitempty"`
+	// The hold that the operation created, captured or voided. Only a creation has more than its ID.
+	Hold *Hold `protobuf:"bytes,12,opt,name=hold,proto3" json:"hold,omitempty"`
+	// Whether the operation has legs that the list omits.
+	HasOtherLegs  bool `protobuf:"varint,13,opt,name=has_other_legs,json=hasOtherLegs,proto3" json:"has_other_legs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -191,6 +231,34 @@ func (x *Payment) GetDigest() string {
 		return x.Digest
 	}
 	return ""
+}
+
+func (x *Payment) GetKind() OperationKind {
+	if x != nil {
+		return x.Kind
+	}
+	return OperationKind_OPERATION_KIND_UNSPECIFIED
+}
+
+func (x *Payment) GetFirstId() string {
+	if x != nil {
+		return x.FirstId
+	}
+	return ""
+}
+
+func (x *Payment) GetHold() *Hold {
+	if x != nil {
+		return x.Hold
+	}
+	return nil
+}
+
+func (x *Payment) GetHasOtherLegs() bool {
+	if x != nil {
+		return x.HasOtherLegs
+	}
+	return false
 }
 
 // PaymentLeg is the progress of one leg of a transfer.
@@ -854,8 +922,12 @@ type StreamStatementRequest struct {
 	FromMs int64 `protobuf:"varint,2,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
 	ToMs   int64 `protobuf:"varint,3,opt,name=to_ms,json=toMs,proto3" json:"to_ms,omitempty"`
 	// To resume on any node, pass the number of rows received and the to_ms returned.
-	SkipRows      uint64  `protobuf:"varint,4,opt,name=skip_rows,json=skipRows,proto3" json:"skip_rows,omitempty"`
-	Routing       Routing `protobuf:"varint,5,opt,name=routing,proto3,enum=cairn.v1.Routing" json:"routing,omitempty"`
+	SkipRows uint64  `protobuf:"varint,4,opt,name=skip_rows,json=skipRows,proto3" json:"skip_rows,omitempty"`
+	Routing  Routing `protobuf:"varint,5,opt,name=routing,proto3,enum=cairn.v1.Routing" json:"routing,omitempty"`
+	// Adds the rows of controls, holds and repeats, which change no balance.
+	IncludeEvents bool `protobuf:"varint,6,opt,name=include_events,json=includeEvents,proto3" json:"include_events,omitempty"`
+	// If it is not empty, the statement has only the rows with exactly this reference.
+	Reference     []byte `protobuf:"bytes,7,opt,name=reference,proto3" json:"reference,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -925,7 +997,21 @@ func (x *StreamStatementRequest) GetRouting() Routing {
 	return Routing_ROUTING_UNSPECIFIED
 }
 
-// StatementRow is one change of a chain's balance.
+func (x *StreamStatementRequest) GetIncludeEvents() bool {
+	if x != nil {
+		return x.IncludeEvents
+	}
+	return false
+}
+
+func (x *StreamStatementRequest) GetReference() []byte {
+	if x != nil {
+		return x.Reference
+	}
+	return nil
+}
+
+// StatementRow is one change of a chain's balance, or an event.
 type StatementRow struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	TimestampMs int64                  `protobuf:"varint,1,opt,name=timestamp_ms,json=timestampMs,proto3" json:"timestamp_ms,omitempty"`
@@ -937,10 +1023,12 @@ type StatementRow struct {
 	Via          *uint64 `protobuf:"varint,5,opt,name=via,proto3,oneof" json:"via,omitempty"`
 	Amount       uint64  `protobuf:"varint,6,opt,name=amount,proto3" json:"amount,omitempty"`
 	// The balance after this row.
-	Balance       uint64 `protobuf:"varint,7,opt,name=balance,proto3" json:"balance,omitempty"`
-	OperationId   string `protobuf:"bytes,8,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
-	Leg           uint32 `protobuf:"varint,9,opt,name=leg,proto3" json:"leg,omitempty"`
-	Reference     []byte `protobuf:"bytes,10,opt,name=reference,proto3" json:"reference,omitempty"`
+	Balance     uint64 `protobuf:"varint,7,opt,name=balance,proto3" json:"balance,omitempty"`
+	OperationId string `protobuf:"bytes,8,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
+	Leg         uint32 `protobuf:"varint,9,opt,name=leg,proto3" json:"leg,omitempty"`
+	Reference   []byte `protobuf:"bytes,10,opt,name=reference,proto3" json:"reference,omitempty"`
+	// The hold that was captured or voided, or the operation that was repeated.
+	RelatedId     string `protobuf:"bytes,11,opt,name=related_id,json=relatedId,proto3" json:"related_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1043,6 +1131,13 @@ func (x *StatementRow) GetReference() []byte {
 		return x.Reference
 	}
 	return nil
+}
+
+func (x *StatementRow) GetRelatedId() string {
+	if x != nil {
+		return x.RelatedId
+	}
+	return ""
 }
 
 // StatementPeriod precedes the rows, and is repeated if the stream changes nodes.
@@ -1155,7 +1250,7 @@ var File_cairn_v1_payment_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_payment_proto_rawDesc = "" +
 	"\n" +
-	"\x16cairn/v1/payment.proto\x12\bcairn.v1\x1a\x15cairn/v1/common.proto\x1a\x15cairn/v1/submit.proto\"\xad\x02\n" +
+	"\x16cairn/v1/payment.proto\x12\bcairn.v1\x1a\x15cairn/v1/common.proto\x1a\x15cairn/v1/ledger.proto\x1a\x15cairn/v1/submit.proto\"\xbf\x03\n" +
 	"\aPayment\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x04R\x06sender\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12(\n" +
@@ -1165,7 +1260,12 @@ const file_cairn_v1_payment_proto_rawDesc = "" +
 	"\fbatch_height\x18\x06 \x01(\x04R\vbatchHeight\x12!\n" +
 	"\ftimestamp_ms\x18\a \x01(\x03R\vtimestampMs\x12(\n" +
 	"\x04legs\x18\b \x03(\v2\x14.cairn.v1.PaymentLegR\x04legs\x12\x16\n" +
-	"\x06digest\x18\t \x01(\tR\x06digest\"\xec\x01\n" +
+	"\x06digest\x18\t \x01(\tR\x06digest\x12+\n" +
+	"\x04kind\x18\n" +
+	" \x01(\x0e2\x17.cairn.v1.OperationKindR\x04kind\x12\x19\n" +
+	"\bfirst_id\x18\v \x01(\tR\afirstId\x12\"\n" +
+	"\x04hold\x18\f \x01(\v2\x0e.cairn.v1.HoldR\x04hold\x12$\n" +
+	"\x0ehas_other_legs\x18\r \x01(\bR\fhasOtherLegs\"\xec\x01\n" +
 	"\n" +
 	"PaymentLeg\x12\x1c\n" +
 	"\trecipient\x18\x01 \x01(\x04R\trecipient\x12\x16\n" +
@@ -1223,13 +1323,15 @@ const file_cairn_v1_payment_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\rR\x05index\"V\n" +
 	"\x11FindBlockResponse\x12\x14\n" +
 	"\x05proof\x18\x01 \x01(\fR\x05proof\x12+\n" +
-	"\x11payment_sequences\x18\x02 \x03(\x04R\x10paymentSequences\"\xa6\x01\n" +
+	"\x11payment_sequences\x18\x02 \x03(\x04R\x10paymentSequences\"\xeb\x01\n" +
 	"\x16StreamStatementRequest\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12\x17\n" +
 	"\afrom_ms\x18\x02 \x01(\x03R\x06fromMs\x12\x13\n" +
 	"\x05to_ms\x18\x03 \x01(\x03R\x04toMs\x12\x1b\n" +
 	"\tskip_rows\x18\x04 \x01(\x04R\bskipRows\x12+\n" +
-	"\arouting\x18\x05 \x01(\x0e2\x11.cairn.v1.RoutingR\arouting\"\xc5\x02\n" +
+	"\arouting\x18\x05 \x01(\x0e2\x11.cairn.v1.RoutingR\arouting\x12%\n" +
+	"\x0einclude_events\x18\x06 \x01(\bR\rincludeEvents\x12\x1c\n" +
+	"\treference\x18\a \x01(\fR\treference\"\xe4\x02\n" +
 	"\fStatementRow\x12!\n" +
 	"\ftimestamp_ms\x18\x01 \x01(\x03R\vtimestampMs\x12!\n" +
 	"\fblock_height\x18\x02 \x01(\x04R\vblockHeight\x12'\n" +
@@ -1241,21 +1343,33 @@ const file_cairn_v1_payment_proto_rawDesc = "" +
 	"\foperation_id\x18\b \x01(\tR\voperationId\x12\x10\n" +
 	"\x03leg\x18\t \x01(\rR\x03leg\x12\x1c\n" +
 	"\treference\x18\n" +
-	" \x01(\fR\treferenceB\x06\n" +
+	" \x01(\fR\treference\x12\x1d\n" +
+	"\n" +
+	"related_id\x18\v \x01(\tR\trelatedIdB\x06\n" +
 	"\x04_via\"O\n" +
 	"\x0fStatementPeriod\x12\x13\n" +
 	"\x05to_ms\x18\x01 \x01(\x03R\x04toMs\x12'\n" +
 	"\x0fopening_balance\x18\x02 \x01(\x04R\x0eopeningBalance\"x\n" +
 	"\x17StreamStatementResponse\x121\n" +
 	"\x06period\x18\x01 \x01(\v2\x19.cairn.v1.StatementPeriodR\x06period\x12*\n" +
-	"\x04rows\x18\x02 \x03(\v2\x16.cairn.v1.StatementRowR\x04rows*\xab\x01\n" +
+	"\x04rows\x18\x02 \x03(\v2\x16.cairn.v1.StatementRowR\x04rows*\xa6\x03\n" +
 	"\tEntryKind\x12\x1a\n" +
 	"\x16ENTRY_KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fENTRY_KIND_SENT\x10\x01\x12\x17\n" +
 	"\x13ENTRY_KIND_RECEIVED\x10\x02\x12\x18\n" +
 	"\x14ENTRY_KIND_FORWARDED\x10\x03\x12\x1a\n" +
 	"\x16ENTRY_KIND_REFUND_SENT\x10\x04\x12\x1e\n" +
-	"\x1aENTRY_KIND_REFUND_RECEIVED\x10\x05B5Z3github.com/corvane-pay/cairn/proto/cairn/v1;cairnv1b\x06proto3"
+	"\x1aENTRY_KIND_REFUND_RECEIVED\x10\x05\x12\x15\n" +
+	"\x11ENTRY_KIND_FROZEN\x10\x06\x12\x17\n" +
+	"\x13ENTRY_KIND_UNFROZEN\x10\a\x12\x1f\n" +
+	"\x1bENTRY_KIND_RECOVERY_STARTED\x10\b\x12!\n" +
+	"\x1dENTRY_KIND_RECOVERY_CANCELLED\x10\t\x12\x15\n" +
+	"\x11ENTRY_KIND_CLOSED\x10\n" +
+	"\x12\x1b\n" +
+	"\x17ENTRY_KIND_HOLD_CREATED\x10\v\x12\x1c\n" +
+	"\x18ENTRY_KIND_HOLD_CAPTURED\x10\f\x12\x1a\n" +
+	"\x16ENTRY_KIND_HOLD_VOIDED\x10\r\x12\x17\n" +
+	"\x13ENTRY_KIND_REPEATED\x10\x0eB5Z3github.com/corvane-pay/cairn/proto/cairn/v1;cairnv1b\x06proto3"
 
 var (
 	file_cairn_v1_payment_proto_rawDescOnce sync.Once
@@ -1287,28 +1401,32 @@ var file_cairn_v1_payment_proto_goTypes = []any{
 	(*StatementPeriod)(nil),         // 12: cairn.v1.StatementPeriod
 	(*StreamStatementResponse)(nil), // 13: cairn.v1.StreamStatementResponse
 	(Status)(0),                     // 14: cairn.v1.Status
-	(Routing)(0),                    // 15: cairn.v1.Routing
+	(OperationKind)(0),              // 15: cairn.v1.OperationKind
+	(*Hold)(nil),                    // 16: cairn.v1.Hold
+	(Routing)(0),                    // 17: cairn.v1.Routing
 }
 var file_cairn_v1_payment_proto_depIdxs = []int32{
 	14, // 0: cairn.v1.Payment.status:type_name -> cairn.v1.Status
 	2,  // 1: cairn.v1.Payment.legs:type_name -> cairn.v1.PaymentLeg
-	14, // 2: cairn.v1.PaymentLeg.status:type_name -> cairn.v1.Status
-	3,  // 3: cairn.v1.PaymentLeg.steps:type_name -> cairn.v1.PaymentStep
-	0,  // 4: cairn.v1.PaymentStep.kind:type_name -> cairn.v1.EntryKind
-	15, // 5: cairn.v1.GetPaymentRequest.routing:type_name -> cairn.v1.Routing
-	1,  // 6: cairn.v1.GetPaymentResponse.payment:type_name -> cairn.v1.Payment
-	4,  // 7: cairn.v1.GetPaymentResponse.receipt:type_name -> cairn.v1.Receipt
-	15, // 8: cairn.v1.FindBlockRequest.routing:type_name -> cairn.v1.Routing
-	8,  // 9: cairn.v1.FindBlockRequest.entry:type_name -> cairn.v1.LegSelector
-	15, // 10: cairn.v1.StreamStatementRequest.routing:type_name -> cairn.v1.Routing
-	0,  // 11: cairn.v1.StatementRow.kind:type_name -> cairn.v1.EntryKind
-	12, // 12: cairn.v1.StreamStatementResponse.period:type_name -> cairn.v1.StatementPeriod
-	11, // 13: cairn.v1.StreamStatementResponse.rows:type_name -> cairn.v1.StatementRow
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	15, // 2: cairn.v1.Payment.kind:type_name -> cairn.v1.OperationKind
+	16, // 3: cairn.v1.Payment.hold:type_name -> cairn.v1.Hold
+	14, // 4: cairn.v1.PaymentLeg.status:type_name -> cairn.v1.Status
+	3,  // 5: cairn.v1.PaymentLeg.steps:type_name -> cairn.v1.PaymentStep
+	0,  // 6: cairn.v1.PaymentStep.kind:type_name -> cairn.v1.EntryKind
+	17, // 7: cairn.v1.GetPaymentRequest.routing:type_name -> cairn.v1.Routing
+	1,  // 8: cairn.v1.GetPaymentResponse.payment:type_name -> cairn.v1.Payment
+	4,  // 9: cairn.v1.GetPaymentResponse.receipt:type_name -> cairn.v1.Receipt
+	17, // 10: cairn.v1.FindBlockRequest.routing:type_name -> cairn.v1.Routing
+	8,  // 11: cairn.v1.FindBlockRequest.entry:type_name -> cairn.v1.LegSelector
+	17, // 12: cairn.v1.StreamStatementRequest.routing:type_name -> cairn.v1.Routing
+	0,  // 13: cairn.v1.StatementRow.kind:type_name -> cairn.v1.EntryKind
+	12, // 14: cairn.v1.StreamStatementResponse.period:type_name -> cairn.v1.StatementPeriod
+	11, // 15: cairn.v1.StreamStatementResponse.rows:type_name -> cairn.v1.StatementRow
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_payment_proto_init() }
@@ -1317,6 +1435,7 @@ func file_cairn_v1_payment_proto_init() {
 		return
 	}
 	file_cairn_v1_common_proto_init()
+	file_cairn_v1_ledger_proto_init()
 	file_cairn_v1_submit_proto_init()
 	file_cairn_v1_payment_proto_msgTypes[1].OneofWrappers = []any{}
 	file_cairn_v1_payment_proto_msgTypes[4].OneofWrappers = []any{}

@@ -91,6 +91,8 @@ const (
 	// Some legs were credited, and the others were returned to the payer. Each leg's
 	// own status says which. Paying a credited leg again pays it twice.
 	Status_STATUS_PARTIALLY_REFUNDED Status = 5
+	// Only in a Payment: the operation had no effect, because it repeats Payment.first_id.
+	Status_STATUS_REPEATED Status = 6
 )
 
 // Enum value maps for Status.
@@ -102,6 +104,7 @@ var (
 		3: "STATUS_DECLINED",
 		4: "STATUS_REFUNDED",
 		5: "STATUS_PARTIALLY_REFUNDED",
+		6: "STATUS_REPEATED",
 	}
 	Status_value = map[string]int32{
 		"STATUS_UNSPECIFIED":        0,
@@ -110,6 +113,7 @@ var (
 		"STATUS_DECLINED":           3,
 		"STATUS_REFUNDED":           4,
 		"STATUS_PARTIALLY_REFUNDED": 5,
+		"STATUS_REPEATED":           6,
 	}
 )
 
@@ -152,8 +156,10 @@ type Submission struct {
 	Wait             Wait   `protobuf:"varint,4,opt,name=wait,proto3,enum=cairn.v1.Wait" json:"wait,omitempty"`
 	// Skips the check that recipients exist. An unknown recipient then refunds.
 	SkipRecipientCheck bool `protobuf:"varint,5,opt,name=skip_recipient_check,json=skipRecipientCheck,proto3" json:"skip_recipient_check,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Asks for SubmitResult.payout. WAIT_CREDITED implies it.
+	IncludePayout bool `protobuf:"varint,6,opt,name=include_payout,json=includePayout,proto3" json:"include_payout,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Submission) Reset() {
@@ -221,6 +227,13 @@ func (x *Submission) GetSkipRecipientCheck() bool {
 	return false
 }
 
+func (x *Submission) GetIncludePayout() bool {
+	if x != nil {
+		return x.IncludePayout
+	}
+	return false
+}
+
 // SubmitResult answers one Submission.
 type SubmitResult struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -238,7 +251,12 @@ type SubmitResult struct {
 	// The proof of the operation's block in canonical encoding.
 	Proof []byte `protobuf:"bytes,8,opt,name=proof,proto3" json:"proof,omitempty"`
 	// With WAIT_CREDITED: one result for each leg, in order.
-	Credits       []*CreditResult `protobuf:"bytes,9,rep,name=credits,proto3" json:"credits,omitempty"`
+	Credits []*CreditResult `protobuf:"bytes,9,rep,name=credits,proto3" json:"credits,omitempty"`
+	// Set if an earlier operation has used the idempotency key: its ID. This one then had no effect. With other
+	// fields, it is declined with "key_conflict". Otherwise status and credits are those of the earlier operation.
+	FirstId string `protobuf:"bytes,10,opt,name=first_id,json=firstId,proto3" json:"first_id,omitempty"`
+	// What a capture or a closure has paid, if that was requested. Its credits have the operation's own ID.
+	Payout        []*Leg `protobuf:"bytes,11,rep,name=payout,proto3" json:"payout,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +350,20 @@ func (x *SubmitResult) GetProof() []byte {
 func (x *SubmitResult) GetCredits() []*CreditResult {
 	if x != nil {
 		return x.Credits
+	}
+	return nil
+}
+
+func (x *SubmitResult) GetFirstId() string {
+	if x != nil {
+		return x.FirstId
+	}
+	return ""
+}
+
+func (x *SubmitResult) GetPayout() []*Leg {
+	if x != nil {
+		return x.Payout
 	}
 	return nil
 }
@@ -904,14 +936,15 @@ var File_cairn_v1_submit_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_submit_proto_rawDesc = "" +
 	"\n" +
-	"\x15cairn/v1/submit.proto\x12\bcairn.v1\x1a\x15cairn/v1/common.proto\x1a\x15cairn/v1/ledger.proto\"\xd4\x01\n" +
+	"\x15cairn/v1/submit.proto\x12\bcairn.v1\x1a\x15cairn/v1/common.proto\x1a\x15cairn/v1/ledger.proto\"\xfb\x01\n" +
 	"\n" +
 	"Submission\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x121\n" +
 	"\toperation\x18\x02 \x01(\v2\x13.cairn.v1.OperationR\toperation\x12+\n" +
 	"\x11encoded_operation\x18\x03 \x01(\fR\x10encodedOperation\x12\"\n" +
 	"\x04wait\x18\x04 \x01(\x0e2\x0e.cairn.v1.WaitR\x04wait\x120\n" +
-	"\x14skip_recipient_check\x18\x05 \x01(\bR\x12skipRecipientCheck\"\xcf\x02\n" +
+	"\x14skip_recipient_check\x18\x05 \x01(\bR\x12skipRecipientCheck\x12%\n" +
+	"\x0einclude_payout\x18\x06 \x01(\bR\rincludePayout\"\x91\x03\n" +
 	"\fSubmitResult\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12(\n" +
 	"\x06status\x18\x02 \x01(\x0e2\x10.cairn.v1.StatusR\x06status\x12%\n" +
@@ -922,7 +955,10 @@ const file_cairn_v1_submit_proto_rawDesc = "" +
 	"\n" +
 	"retry_hint\x18\a \x01(\bR\tretryHint\x12\x14\n" +
 	"\x05proof\x18\b \x01(\fR\x05proof\x120\n" +
-	"\acredits\x18\t \x03(\v2\x16.cairn.v1.CreditResultR\acreditsR\brepeated\"\x9b\x01\n" +
+	"\acredits\x18\t \x03(\v2\x16.cairn.v1.CreditResultR\acredits\x12\x19\n" +
+	"\bfirst_id\x18\n" +
+	" \x01(\tR\afirstId\x12%\n" +
+	"\x06payout\x18\v \x03(\v2\r.cairn.v1.LegR\x06payoutR\brepeated\"\x9b\x01\n" +
 	"\rSubmitRequest\x126\n" +
 	"\vsubmissions\x18\x01 \x03(\v2\x14.cairn.v1.SubmissionR\vsubmissions\x12+\n" +
 	"\arouting\x18\x02 \x01(\x0e2\x11.cairn.v1.RoutingR\arouting\x12%\n" +
@@ -968,14 +1004,15 @@ const file_cairn_v1_submit_proto_rawDesc = "" +
 	"\x04Wait\x12\x14\n" +
 	"\x10WAIT_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tWAIT_SENT\x10\x01\x12\x11\n" +
-	"\rWAIT_CREDITED\x10\x02*\x8f\x01\n" +
+	"\rWAIT_CREDITED\x10\x02*\xa4\x01\n" +
 	"\x06Status\x12\x16\n" +
 	"\x12STATUS_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vSTATUS_SENT\x10\x01\x12\x13\n" +
 	"\x0fSTATUS_CREDITED\x10\x02\x12\x13\n" +
 	"\x0fSTATUS_DECLINED\x10\x03\x12\x13\n" +
 	"\x0fSTATUS_REFUNDED\x10\x04\x12\x1d\n" +
-	"\x19STATUS_PARTIALLY_REFUNDED\x10\x05B5Z3github.com/corvane-pay/cairn/proto/cairn/v1;cairnv1b\x06proto3"
+	"\x19STATUS_PARTIALLY_REFUNDED\x10\x05\x12\x13\n" +
+	"\x0fSTATUS_REPEATED\x10\x06B5Z3github.com/corvane-pay/cairn/proto/cairn/v1;cairnv1b\x06proto3"
 
 var (
 	file_cairn_v1_submit_proto_rawDescOnce sync.Once
@@ -1006,7 +1043,8 @@ var file_cairn_v1_submit_proto_goTypes = []any{
 	(*SubmitStreamResponse)(nil), // 11: cairn.v1.SubmitStreamResponse
 	(*Operation)(nil),            // 12: cairn.v1.Operation
 	(*Error)(nil),                // 13: cairn.v1.Error
-	(Routing)(0),                 // 14: cairn.v1.Routing
+	(*Leg)(nil),                  // 14: cairn.v1.Leg
+	(Routing)(0),                 // 15: cairn.v1.Routing
 }
 var file_cairn_v1_submit_proto_depIdxs = []int32{
 	12, // 0: cairn.v1.Submission.operation:type_name -> cairn.v1.Operation
@@ -1014,24 +1052,25 @@ var file_cairn_v1_submit_proto_depIdxs = []int32{
 	1,  // 2: cairn.v1.SubmitResult.status:type_name -> cairn.v1.Status
 	13, // 3: cairn.v1.SubmitResult.error:type_name -> cairn.v1.Error
 	7,  // 4: cairn.v1.SubmitResult.credits:type_name -> cairn.v1.CreditResult
-	2,  // 5: cairn.v1.SubmitRequest.submissions:type_name -> cairn.v1.Submission
-	14, // 6: cairn.v1.SubmitRequest.routing:type_name -> cairn.v1.Routing
-	3,  // 7: cairn.v1.SubmitResponse.results:type_name -> cairn.v1.SubmitResult
-	1,  // 8: cairn.v1.CreditResult.status:type_name -> cairn.v1.Status
-	13, // 9: cairn.v1.CreditResult.error:type_name -> cairn.v1.Error
-	6,  // 10: cairn.v1.WaitCreditsRequest.queries:type_name -> cairn.v1.CreditQuery
-	14, // 11: cairn.v1.WaitCreditsRequest.routing:type_name -> cairn.v1.Routing
-	7,  // 12: cairn.v1.WaitCreditsResponse.results:type_name -> cairn.v1.CreditResult
-	2,  // 13: cairn.v1.SubmitStreamRequest.submissions:type_name -> cairn.v1.Submission
-	6,  // 14: cairn.v1.SubmitStreamRequest.credit_queries:type_name -> cairn.v1.CreditQuery
-	14, // 15: cairn.v1.SubmitStreamRequest.routing:type_name -> cairn.v1.Routing
-	3,  // 16: cairn.v1.SubmitStreamResponse.results:type_name -> cairn.v1.SubmitResult
-	7,  // 17: cairn.v1.SubmitStreamResponse.credits:type_name -> cairn.v1.CreditResult
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	14, // 5: cairn.v1.SubmitResult.payout:type_name -> cairn.v1.Leg
+	2,  // 6: cairn.v1.SubmitRequest.submissions:type_name -> cairn.v1.Submission
+	15, // 7: cairn.v1.SubmitRequest.routing:type_name -> cairn.v1.Routing
+	3,  // 8: cairn.v1.SubmitResponse.results:type_name -> cairn.v1.SubmitResult
+	1,  // 9: cairn.v1.CreditResult.status:type_name -> cairn.v1.Status
+	13, // 10: cairn.v1.CreditResult.error:type_name -> cairn.v1.Error
+	6,  // 11: cairn.v1.WaitCreditsRequest.queries:type_name -> cairn.v1.CreditQuery
+	15, // 12: cairn.v1.WaitCreditsRequest.routing:type_name -> cairn.v1.Routing
+	7,  // 13: cairn.v1.WaitCreditsResponse.results:type_name -> cairn.v1.CreditResult
+	2,  // 14: cairn.v1.SubmitStreamRequest.submissions:type_name -> cairn.v1.Submission
+	6,  // 15: cairn.v1.SubmitStreamRequest.credit_queries:type_name -> cairn.v1.CreditQuery
+	15, // 16: cairn.v1.SubmitStreamRequest.routing:type_name -> cairn.v1.Routing
+	3,  // 17: cairn.v1.SubmitStreamResponse.results:type_name -> cairn.v1.SubmitResult
+	7,  // 18: cairn.v1.SubmitStreamResponse.credits:type_name -> cairn.v1.CreditResult
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_submit_proto_init() }
