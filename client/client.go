@@ -121,7 +121,7 @@ func New(ctx context.Context, config Config) (*Client, error) {
 		}
 		c.pipelines = append(c.pipelines, newPipeline(newPipeline(nil)))
 	}
-	c.startTicker(timerInterval, (*pipeline).checkTimers)
+	c.startTicker(timerInterval, (*pipeline).handleTick)
 	c.startTicker(deadlineInterval, (*pipeline).checkDeadlines)
 	if !config.DisableDiscovery {
 		c.tasks.Go(func() { c.repeatDiscovery(sessionFailed) })

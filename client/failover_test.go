@@ -74,3 +74,16 @@ func TestNodeIsKeptWhileItDrainsTheBacklogOfAFailover(t *testing.T) {
 	require.ErrorContains(t, *cause, "a result took")
 	require.InDelta(t, 2, elapsed.Seconds(), 0.1)
 }
+
+func TestStallOfTheClientsProcessDoesNotCountAgainstItsNode(t *testing.T) {
+	p, cause := newBusyPipeline(1)
+	start := p.session.responseAt
+	p.session.promptAt = start
+	p.handleTick(start)
+	const stall = 3 * time.Second
+	elapsed := stall
+	for ; *cause == nil; elapsed += timerInterval {
+		p.handleTick(start.Add(elapsed))
+	}
+	require.InDelta(t, (stall + silenceTimeout).Seconds(), elapsed.Seconds(), 2*timerInterval.Seconds())
+}

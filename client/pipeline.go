@@ -57,6 +57,8 @@ type pipeline struct {
 	// typicalLatency is a moving average over the sessions. It is high if the validators are far apart.
 	typicalLatency time.Duration
 	lag            lagChecker
+	// tickTime is that of the latest handleTick.
+	tickTime time.Time
 }
 
 // enqueue takes ownership of request.
@@ -162,6 +164,18 @@ func (p *pipeline) endSession(cause error) int {
 		async.SendSignal(p.notify)
 	}
 	return p.failedSessions
+}
+
+// handleTick runs every timerInterval. A tick that is late shows that this process has stalled, and so has not read its
+// streams. That time does not count against a node, or every session would reconnect and repeat its requests at once.
+func (p *pipeline) handleTick(now time.Time) {
+	p.mutex.Lock()
+	if stall := now.Sub(p.tickTime) - timerInterval; stall > timerInterval && p.session != nil && !p.tickTime.IsZero() {
+		p.session.discountStall(now, stall)
+	}
+	p.tickTime = now
+	p.mutex.Unlock()
+	p.checkTimers(now)
 }
 
 // checkTimers queues the retries that are due and ends a stalled session.

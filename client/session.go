@@ -70,6 +70,13 @@ func (s *session) detectStall(now time.Time, failedSessions int) error {
 	return nil
 }
 
+// discountStall postpones the session's timeouts by stall, which has ended at now.
+func (s *session) discountStall(now time.Time, stall time.Duration) {
+	for _, since := range [...]*time.Time{&s.responseAt, &s.resultAt, &s.promptAt} {
+		*since = since.Add(min(stall, now.Sub(*since)))
+	}
+}
+
 // isDrainingBacklog reports whether results arrive, and have been slow only for a short time, as after a
 // change of leaders or nodes. That backlog is the partition's, and repeating it on another node would add to it.
 func (s *session) isDrainingBacklog(now time.Time) bool {
