@@ -4,6 +4,8 @@ import (
 	"context"
 	"io"
 	"net/http"
+
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
 // progressBytes is the amount of a response that counts as progress. It is also the
@@ -24,10 +26,14 @@ func WithProgress(ctx context.Context, report func()) context.Context {
 	return context.WithValue(ctx, progressKey{}, report)
 }
 
-// progressTransport implements WithProgress and WithSizeCheck.
+// progressTransport implements WithProgress and WithSizeCheck, and applies envelopeBody.
 type progressTransport struct{ client http.Client }
 
 func (t *progressTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	if request.URL.Path == cairnv1.CairnServiceSubmitStreamProcedure {
+		request = request.WithContext(request.Context()) // A RoundTripper must not modify its argument.
+		request.Body = &envelopeBody{ReadCloser: request.Body}
+	}
 	response, err := t.client.Transport.RoundTrip(request)
 	if report, ok := request.Context().Value(progressKey{}).(func()); ok && err == nil {
 		response.Body = &progressReader{ReadCloser: response.Body, report: report}
