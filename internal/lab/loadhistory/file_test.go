@@ -1,9 +1,11 @@
 package loadhistory
 
 import (
+	"io"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -28,10 +30,39 @@ func TestFileIsReadableBeforeAndAfterClose(t *testing.T) {
 		for range recordCount {
 			writer.Append(expected)
 		}
-		require.Greater(t, countRecords(), run*recordCount)
+		for countRecords() <= run*recordCount {
+			time.Sleep(writeInterval)
+		}
 		require.NoError(t, writer.Close())
 		require.Equal(t, (run+1)*recordCount, countRecords())
 	}
+}
+
+func TestAppendDoesNotWaitForTheFile(t *testing.T) {
+	const recordCount = 20_000
+	source, file := io.Pipe()
+	writer := newWriter(file)
+	for index := range recordCount {
+		writer.Append(Record{End: &End{Time: int64(index)}})
+	}
+	closeErrors := make(chan error)
+	go func() { closeErrors <- writer.Close() }()
+	var count int64
+	require.NoError(t, Read(source, func(record Record) error {
+		require.Equal(t, count, record.End.Time)
+		count++
+		return nil
+	}))
+	require.EqualValues(t, recordCount, count)
+	require.NoError(t, <-closeErrors)
+}
+
+func TestCloseReportsAFailedWrite(t *testing.T) {
+	source, file := io.Pipe()
+	require.NoError(t, source.Close())
+	writer := newWriter(file)
+	writer.Append(Record{End: &End{}})
+	require.ErrorIs(t, writer.Close(), io.ErrClosedPipe)
 }
 
 func TestReadNamesInvalidLine(t *testing.T) {
