@@ -128,6 +128,7 @@ func collectReplica(sink metricSink, status *replica.Status) {
 	sink.add("log_intact_batches", "Batches of the log that count as a copy of history.", float64(status.IntactRanges.CountBatches()))
 	sink.add("log_first_height", "Height of the first batch on disk.", float64(status.FirstLogHeight))
 	sink.add("pending_operations", "Admitted operations that are not yet certified.", float64(status.PendingOperations))
+	sink.add("forged_proposals_total", "Proposals that the node rejected for an invalid signature of an operation.", float64(status.ForgedProposals))
 	sink.add("equivocations_total", "Conflicting proposals and votes received.", float64(status.Equivocations))
 }
 
@@ -171,7 +172,6 @@ func collectConsensus(sink metricSink, status *consensus.Status) {
 	sink.add("margin_misses_total", "Certificates that the node collected without the durability margin.", float64(status.Counters.MarginMisses))
 	sink.add("round_timeouts_total", "Rounds in which the node timed out.", float64(status.Counters.Timeouts))
 	sink.add("round_changes_total", "Rounds entered through a timeout certificate.", float64(status.Counters.RoundChanges))
-	sink.add("rejected_proposals_total", "Proposals that failed the node's validation.", float64(status.Counters.RejectedProposals))
 	sink.add("invalid_messages_total", "Rejected consensus messages.", float64(status.Counters.InvalidMessages))
 }
 

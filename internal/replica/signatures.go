@@ -26,8 +26,9 @@ type signatureStage struct {
 	// onJobDone runs on the loop.
 	onJobDone func()
 	// early belongs to the latest signature list, until a validation takes it. validatedHeight is that of the latest validation.
-	early           *earlyJob
-	validatedHeight protocol.BatchHeight
+	early               *earlyJob
+	validatedHeight     protocol.BatchHeight
+	forgedProposalCount uint64
 }
 
 // signatureJob is one offloaded check. Its results may be read once isDone is set.

@@ -48,6 +48,8 @@ type Status struct {
 	// ForkHeight, if not nil, is the last batch before those that retired keys have certified. See RemoveForkedBatches.
 	ForkHeight        *protocol.BatchHeight
 	PendingOperations int
+	// ForgedProposals counts the proposals rejected for an invalid signature of an operation.
+	ForgedProposals uint64
 	// Equivocations counts the conflicting proposals and votes received.
 	Equivocations     uint64
 	UnavailableChains []engine.UnavailableChain
@@ -91,7 +93,8 @@ func (r *Replica) publishStatus() {
 	status := &Status{
 		Partition: r.config.Partition, Phase: r.getPhase(), Serving: r.isServing(), Applied: r.follower.applied,
 		PendingOperations: r.mempool.CountOperations(), Equivocations: r.equivocationCount, Traffic: r.traffic,
-		Consensus: r.machine.Status(), Restore: r.engine.Progress(), Err: cmp.Or(r.failure, r.checkFork(), r.machine.Err(), r.checkNextBatchAvailable()),
+		ForgedProposals: r.signatures.forgedProposalCount,
+		Consensus:       r.machine.Status(), Restore: r.engine.Progress(), Err: cmp.Or(r.failure, r.checkFork(), r.machine.Err(), r.checkNextBatchAvailable()),
 		ForkHeight: r.getForkHeight(),
 	}
 	status.FirstLogHeight, status.LastLogHeight = r.config.Log.Bounds()

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -166,6 +167,9 @@ func (r *Replica) finishValidation() bool {
 }
 
 func (r *Replica) rejectCandidate(rejected *candidate, cause error) {
+	if errors.Is(cause, ErrInvalidSignature) {
+		r.signatures.forgedProposalCount++
+	}
 	rejected.signatures.cancel()
 	delete(r.candidates.byHash, rejected.headerHash)
 	r.candidates.pending = slices.DeleteFunc(r.candidates.pending, func(pending *candidate) bool { return pending == rejected })

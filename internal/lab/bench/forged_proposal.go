@@ -10,6 +10,7 @@ import (
 	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/lab/fault"
+	"github.com/corvane-pay/cairn/internal/node/admin"
 	"github.com/corvane-pay/cairn/internal/ops/netclient"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -21,11 +22,11 @@ const (
 	forgedProposalLifetime = 3 * time.Second
 	// minTolerantCommittee is the smallest committee that tolerates a faulty leader.
 	minTolerantCommittee = 4
-	rejectionsMetric     = "cairn_rejected_proposals_total"
+	rejectionsMetric     = "cairn_forged_proposals_total"
 )
 
 // checkForgedProposal makes one leader propose a transfer with an invalid signature, and returns an error if the voters certify it.
-// isChecked is false for a network that is not local or tolerates no fault.
+// isChecked is false for a network that is not local, tolerates no fault, or has nodes that do not count such proposals.
 func (s *Session) checkForgedProposal(ctx context.Context) (isChecked bool, err error) {
 	if s.config.Local == nil || len(s.listValidators()) < minTolerantCommittee {
 		return false, nil
@@ -39,6 +40,10 @@ func (s *Session) checkForgedProposal(ctx context.Context) (isChecked bool, err 
 		if leader, err = s.findLeader(ctx, s.directory.Genesis.PartitionOf(sender)); err == nil {
 			isChecked, err = s.submitToFaultyLeader(ctx, leader, sender)
 		}
+	}
+	if errors.Is(err, admin.ErrUnknownMetric) {
+		s.printStep("The voters were not tested, because a node runs an older build: %v", err)
+		return false, nil
 	}
 	return isChecked, err
 }
@@ -63,7 +68,7 @@ func (s *Session) isLeader(ctx context.Context, node netdir.Node, partition prot
 	})
 }
 
-// countRejections returns the number of proposals that the running nodes have rejected.
+// countRejections returns the number of proposals that the running nodes have rejected for an invalid signature.
 func (s *Session) countRejections(ctx context.Context) (total float64, err error) {
 	for _, expected := range s.monitor.listExpectedNodes() {
 		for _, node := range (localController{s.config.Local}).selectNode(expected) {

@@ -3,6 +3,7 @@ package admin
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -36,6 +37,9 @@ func (c Client) fetchProfile(ctx context.Context, name string) ([]byte, error) {
 	return c.fetchPath(ctx, "/debug/pprof/"+name)
 }
 
+// ErrUnknownMetric reports a metric that the node does not export.
+var ErrUnknownMetric = errors.New("unknown metric")
+
 // SumCounter returns the sum of all series of the counter metric with the given name.
 func (c Client) SumCounter(ctx context.Context, name string) (sum float64, err error) {
 	text, err := c.fetchPath(ctx, "/metrics")
@@ -46,6 +50,9 @@ func (c Client) SumCounter(ctx context.Context, name string) (sum float64, err e
 	families, err := parser.TextToMetricFamilies(bytes.NewReader(text))
 	if err != nil {
 		return 0, fmt.Errorf("parse the metrics of %s: %w", c.Address, err)
+	}
+	if families[name] == nil {
+		return 0, fmt.Errorf("%w %s at %s", ErrUnknownMetric, name, c.Address)
 	}
 	for _, series := range families[name].GetMetric() {
 		sum += series.GetCounter().GetValue()

@@ -99,8 +99,6 @@ type Counters struct {
 	BodyRequests uint64
 	// InvalidMessages counts the messages that HandleMessage rejected.
 	InvalidMessages uint64
-	// RejectedProposals counts the proposals that have failed this node's validation.
-	RejectedProposals uint64
 }
 
 // Err returns Status().Err without allocating.

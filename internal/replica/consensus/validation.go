@@ -38,7 +38,6 @@ func (m *Machine) HandleValidation(now time.Time, headerHash protocol.Hash, vali
 	var err error
 	if !valid {
 		err = errValidationFailed
-		m.counters.RejectedProposals++
 	} else if !m.IsPrepared(headerHash) {
 		// This check needs the next epoch's record, which may come with the body.
 		err = m.checkLeadership(validated.header, validated.round)
