@@ -8,8 +8,11 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/corvane-pay/cairn/internal/lab/breakdown"
 	"github.com/corvane-pay/cairn/internal/lab/loadgen"
+	"github.com/corvane-pay/cairn/internal/ops/netdir"
 )
 
 const (
@@ -33,6 +36,8 @@ type CapacityOptions struct {
 	MinRate, MaxRate float64
 	// CoresPerNode, if positive, is the number of cores of each node.
 	CoresPerNode int
+	// PausedValidatorCount validators are paused during the middle third of each trial.
+	PausedValidatorCount int
 }
 
 // Validate reports the first option that is out of range for a search from firstRate.
@@ -64,6 +69,7 @@ type Trial struct {
 	Violation string `json:"violation,omitempty"`
 	// ValidatorCPU is the mean CPU time of one validator per payment, on a local network.
 	ValidatorCPU float64           `json:"validator_cpu_us_per_payment,omitempty"`
+	Pause        *Pause            `json:"pause,omitempty"`
 	Load         *loadgen.Report   `json:"load"`
 	Breakdown    *breakdown.Report `json:"breakdown"`
 }
@@ -73,8 +79,12 @@ type Trial struct {
 // validator stays current. With an error, result holds the trials until then.
 func (s *Session) MeasureCapacity(ctx context.Context, options CapacityOptions) (result Capacity, err error) {
 	result.Trials = []Trial{}
+	pausedNodes, err := s.selectPausedNodes(options.PausedValidatorCount)
+	if err != nil {
+		return result, err
+	}
 	if err = s.beginMeasurement(ctx); err == nil {
-		err = s.searchCapacity(ctx, options, &result)
+		err = s.searchCapacity(ctx, options, pausedNodes, &result)
 	}
 	if err == nil && result.PaymentsPerSecond == 0 {
 		result.Violations = []string{"no rate was held: " + result.Trials[len(result.Trials)-1].Violation}
@@ -83,9 +93,9 @@ func (s *Session) MeasureCapacity(ctx context.Context, options CapacityOptions) 
 	return result, err
 }
 
-func (s *Session) searchCapacity(ctx context.Context, options CapacityOptions, result *Capacity) (err error) {
+func (s *Session) searchCapacity(ctx context.Context, options CapacityOptions, pausedNodes []netdir.Node, result *Capacity) (err error) {
 	result.PaymentsPerSecond, err = searchRate(s.config.Profile.Rate, options, func(rate float64, duration time.Duration) (bool, error) {
-		trial, err := s.runTrial(ctx, rate, duration)
+		trial, err := s.runTrial(ctx, rate, duration, pausedNodes)
 		if trial.Load == nil {
 			return false, err
 		}
@@ -129,20 +139,32 @@ func searchRate(firstRate float64, options CapacityOptions, isHeld func(rate flo
 	return 0, nil
 }
 
-func (s *Session) runTrial(ctx context.Context, rate float64, duration time.Duration) (Trial, error) {
+func (s *Session) runTrial(ctx context.Context, rate float64, duration time.Duration, pausedNodes []netdir.Node) (Trial, error) {
 	startCPU := s.measureValidatorCPU(ctx)
 	run, err := s.startLoad(ctx, rate, duration, true)
 	if err != nil {
 		return Trial{}, err
 	}
 	s.collector.StartRecording(time.Now())
+	trial := Trial{Rate: rate}
+	var pausing errgroup.Group
+	if len(pausedNodes) > 0 {
+		trial.Pause = planPause(duration)
+		pausing.Go(func() error { return s.pauseNodes(ctx, pausedNodes, trial.Pause, run) })
+	}
 	backlogError := stopAtBacklog(run, int64(rate*s.config.LatencyLimit.Seconds()*maxBacklogFactor)+1)
-	trial := Trial{Rate: rate, Load: run.Wait()}
+	trial.Load = run.Wait()
 	endedAt := time.Now()
 	// A node that has stopped reports no CPU time.
 	cpuSeconds := max(s.measureValidatorCPU(ctx)-startCPU, 0)
 	// The next trial must not inherit a backlog.
-	err = s.waitUntilIdle(ctx)
+	if err = pausing.Wait(); err == nil {
+		err = s.waitUntilIdle(ctx)
+	}
+	if trial.Pause != nil {
+		trial.Pause.summarizeLatency(trial.Load)
+		s.monitor.setStopped(pausedNodes, false)
+	}
 	trial.Breakdown = s.finishBreakdown(ctx, endedAt, nil)
 	violation := cmp.Or(backlogError, trial.Load.CheckFailures(), s.checkLatency(trial.Load), s.monitor.takeLapses(), err)
 	if violation != nil {

@@ -19,6 +19,8 @@ type nodeController interface {
 	Kill(ctx context.Context, node netdir.Node) error
 	EraseData(ctx context.Context, node netdir.Node) error
 	Start(ctx context.Context, node netdir.Node) error
+	Pause(ctx context.Context, node netdir.Node) error
+	Resume(ctx context.Context, node netdir.Node) error
 	MeasureUsage(ctx context.Context, node netdir.Node) (deploy.Usage, error)
 	MeasurePlainCopy(ctx context.Context, node netdir.Node, byteCount int64) (time.Duration, error)
 	CaptureProfiles(ctx context.Context, node netdir.Node) (map[string][]byte, error)
@@ -37,6 +39,14 @@ func (c localController) EraseData(ctx context.Context, node netdir.Node) error 
 
 func (c localController) Start(ctx context.Context, node netdir.Node) error {
 	return c.network.Start(ctx, c.selectNode(node))
+}
+
+func (c localController) Pause(ctx context.Context, node netdir.Node) error {
+	return c.network.Pause(ctx, c.selectNode(node))
+}
+
+func (c localController) Resume(ctx context.Context, node netdir.Node) error {
+	return c.network.Resume(ctx, c.selectNode(node))
 }
 
 func (c localController) MeasureUsage(ctx context.Context, node netdir.Node) (usage deploy.Usage, _ error) {

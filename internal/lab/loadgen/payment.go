@@ -18,6 +18,8 @@ type Payment struct {
 	client.Leg
 	// RecipientIsOpen reports that the generator has seen the recipient and the relay on the network.
 	RecipientIsOpen bool
+	// isOther reports that the payment counts in Report.Others.
+	isOther bool
 }
 
 // attemptResult is the final answer to one operation ID.
@@ -32,6 +34,9 @@ func (r *Run) beginPayment(payment *Payment) {
 	r.pending.Add(1)
 	r.latestPayment.Store(payment)
 	r.recorder.recordSubmission(payment.Offset)
+	if lateness := r.getOffset() - payment.Offset; lateness > 2*minSleep { // A timer explains less.
+		r.recorder.recordLateness(payment.Offset, lateness)
+	}
 }
 
 // submitAttempt signs payment under a new ID and submits it. It calls onSent, which
@@ -99,7 +104,11 @@ func (r *Run) finishPayment(payment *Payment, result attemptResult) {
 	default:
 		failure = string(result.Status) + ": " + result.reason
 	}
-	r.recorder.recordCompletion(payment.Offset, r.getOffset(), result.Status == client.StatusCredited, failure)
+	now := r.getOffset()
+	r.recorder.recordCompletion(payment.Offset, now, result.Status == client.StatusCredited, failure)
+	if payment.isOther && failure == "" {
+		r.recorder.recordOtherLatency(now - payment.Offset)
+	}
 	r.pending.Done()
 }
 

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
-
-	"github.com/corvane-pay/cairn/internal/lab/cputime"
 )
 
 // Latency histograms count in latencyUnit, with an error below 1%.
@@ -22,14 +20,12 @@ func newHistogram() *hdrhistogram.Histogram {
 
 // recorder accumulates the measurements of a run. It is safe for concurrent use.
 type recorder struct {
-	startCPU time.Duration
-
 	mutex  sync.Mutex
 	report Report
 }
 
 func newRecorder(start time.Time) *recorder {
-	return &recorder{startCPU: cputime.MeasureProcess(), report: Report{StartedAt: start.UTC(), Failures: map[string]int64{}}}
+	return &recorder{report: Report{StartedAt: start.UTC(), Failures: map[string]int64{}}}
 }
 
 func (r *recorder) recordSubmission(scheduled time.Duration) {
@@ -38,6 +34,29 @@ func (r *recorder) recordSubmission(scheduled time.Duration) {
 	r.report.Submitted++
 	r.report.Pending++
 	r.report.getSecond(scheduled).Scheduled++
+}
+
+// recordLateness takes the time by which the submission of a payment has followed scheduled.
+func (r *recorder) recordLateness(scheduled, lateness time.Duration) {
+	r.recordGenerator(scheduled, GeneratorState{MaxLatenessMs: float64(lateness) / float64(time.Millisecond)})
+}
+
+func (r *recorder) recordGenerator(offset time.Duration, state GeneratorState) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.report.addState(state)
+	r.report.getSecond(offset).addState(state)
+}
+
+// recordOtherLatency takes the latency of a settled payment that does not involve a top chain.
+func (r *recorder) recordOtherLatency(latency time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.report.getOthers().Latencies.recordLatency(latency)
+}
+
+func (h Histogram) recordLatency(latency time.Duration) {
+	_ = h.RecordValue(int64((min(latency, maxLatency) + latencyUnit - 1) / latencyUnit)) // The value is in range.
 }
 
 func (r *recorder) recordSent() {
@@ -69,8 +88,7 @@ func (r *recorder) recordCompletion(scheduled, completed time.Duration, credited
 		return
 	}
 	report.getSecond(completed).Settled++
-	latency := min(completed-scheduled, maxLatency)
-	_ = report.getSecond(scheduled).Latencies.RecordValue(int64((latency + latencyUnit - 1) / latencyUnit)) // latency is in range.
+	report.getSecond(scheduled).Latencies.recordLatency(completed - scheduled)
 }
 
 func (r *recorder) getCounts() Counts {
@@ -81,7 +99,6 @@ func (r *recorder) getCounts() Counts {
 
 // buildReport must follow the last measurement.
 func (r *recorder) buildReport() *Report {
-	r.report.CPUSeconds = (cputime.MeasureProcess() - r.startCPU).Seconds()
 	r.report.computeSummary()
 	return &r.report
 }

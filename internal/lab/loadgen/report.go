@@ -48,9 +48,23 @@ type Report struct {
 	StartedAt time.Time        `json:"started_at"`
 	// DurationSeconds runs from StartedAt to the last result.
 	DurationSeconds float64 `json:"duration_seconds"`
-	// CPUSeconds is the CPU time of the generator's process during the run.
-	CPUSeconds float64  `json:"generator_cpu_seconds"`
-	Seconds    []Second `json:"seconds,omitempty"`
+	GeneratorState
+	// Others is set if the profile has a top sender or a top merchant.
+	Others  *OtherPayments `json:"others,omitempty"`
+	Seconds []Second       `json:"seconds,omitempty"`
+}
+
+// OtherPayments describes the payments that involve neither the top sender nor the top merchant.
+type OtherPayments struct {
+	Latency
+	Latencies Histogram `json:"histogram"`
+}
+
+func (r *Report) getOthers() *OtherPayments {
+	if r.Others == nil {
+		r.Others = &OtherPayments{Latencies: Histogram{newHistogram()}}
+	}
+	return r.Others
 }
 
 // CheckFailures returns an error that lists the failures, if there are any.
@@ -78,6 +92,7 @@ type Second struct {
 	// Settled counts the payments that settled in this second.
 	Settled int64 `json:"settled"`
 	Latency
+	GeneratorState
 	Latencies Histogram `json:"histogram"`
 }
 
@@ -121,7 +136,10 @@ func (r *Report) addReport(other *Report, shift time.Duration) {
 	r.Credited += other.Credited
 	r.Failed += other.Failed
 	r.Retried += other.Retried
-	r.CPUSeconds += other.CPUSeconds
+	r.addState(other.GeneratorState)
+	if other.Others != nil && other.Others.Latencies.Histogram != nil {
+		r.getOthers().Latencies.Merge(other.Others.Latencies.Histogram)
+	}
 	r.DurationSeconds = max(r.DurationSeconds, shift.Seconds()+other.DurationSeconds)
 	for failure, count := range other.Failures {
 		r.Failures[failure] += count
@@ -131,6 +149,7 @@ func (r *Report) addReport(other *Report, shift time.Duration) {
 		second.Scheduled += source.Scheduled
 		second.Failed += source.Failed
 		second.Settled += source.Settled
+		second.addState(source.GeneratorState)
 		second.Latencies.Merge(source.Latencies.Histogram)
 	}
 }
@@ -150,6 +169,9 @@ func (r *Report) computeSummary() {
 		r.PaymentsPerSecond = float64(r.Submitted-r.Failed) / r.DurationSeconds
 	}
 	r.Latency = SummarizeLatency(r.Seconds)
+	if r.Others != nil {
+		r.Others.Latency = SummarizeLatency([]Second{{Latencies: r.Others.Latencies}})
+	}
 	scheduleLength := 0
 	for index := range r.Seconds {
 		r.Seconds[index].Latency = SummarizeLatency(r.Seconds[index : index+1])

@@ -1,6 +1,6 @@
 // Package loadgen submits payments on a fixed schedule and measures their settlement.
 // The load is open loop: a slow network does not delay the schedule, and latency runs
-// from a payment's scheduled time. The package may import client, loadhistory and
+// from a payment's scheduled time. The package may import client, loadhistory, resources and
 // the packages below them.
 package loadgen
 
@@ -121,6 +121,8 @@ func Start(ctx context.Context, target *Target, workload Workload, options Optio
 func (r *Run) executeWorkload(workload Workload) {
 	defer close(r.done)
 	var samplers sync.WaitGroup
+	meter := newProcessMeter()
+	samplers.Go(func() { r.measureProcess(meter) })
 	if history := r.options.History; history != nil {
 		history.Append(loadhistory.Record{Start: &loadhistory.Start{
 			Version: loadhistory.FormatVersion, Network: r.target.selectClient(0).Network().ID, Run: r.id, Time: r.convertOffset(r.getOffset()),

@@ -50,6 +50,11 @@ type Profile struct {
 	Skew float64
 	// TopMerchantShare, if positive, replaces the first merchant's share of the payments.
 	TopMerchantShare float64
+	// TopSenderShare is the share of the payments that the first sender makes, beyond its even share.
+	TopSenderShare float64
+	// From BurstStart and for BurstDuration, the rate is BurstFactor times Rate.
+	BurstStart, BurstDuration time.Duration
+	BurstFactor               float64
 	// RelayShare is the share of the payments that go via a relay, if there is one.
 	RelayShare float64
 	// MaxAmount is the largest amount. Zero selects one, from 1 to 100, that the senders can pay.
@@ -61,7 +66,7 @@ type Profile struct {
 
 // DefaultProfile returns the traffic mix of the reference workload, with a new seed.
 func DefaultProfile() Profile {
-	return Profile{Seed: uint64(rand.Uint32()), Skew: 1.1, RelayShare: 0.1, ShardCount: 1}
+	return Profile{Seed: uint64(rand.Uint32()), Skew: 1.1, RelayShare: 0.1, BurstFactor: 3, ShardCount: 1}
 }
 
 // Validate reports the first field that is out of range.
@@ -77,6 +82,12 @@ func (p *Profile) Validate() error {
 		return fmt.Errorf("skew is %g, expected 0 to 10", p.Skew)
 	case !isWithin(p.TopMerchantShare, 0, 1):
 		return fmt.Errorf("top merchant share is %g, expected 0 to 1", p.TopMerchantShare)
+	case !isWithin(p.TopSenderShare, 0, 1):
+		return fmt.Errorf("top sender share is %g, expected 0 to 1", p.TopSenderShare)
+	case p.BurstStart < 0 || p.BurstDuration < 0:
+		return fmt.Errorf("burst start is %s and burst duration is %s, expected 0 or more", p.BurstStart, p.BurstDuration)
+	case p.BurstDuration > 0 && !isWithin(p.BurstFactor, 1, maxRate/p.Rate):
+		return fmt.Errorf("burst factor is %g, expected 1 to %g", p.BurstFactor, maxRate/p.Rate)
 	case !isWithin(p.RelayShare, 0, 1):
 		return fmt.Errorf("relay share is %g, expected 0 to 1", p.RelayShare)
 	case !isWithin(p.ShardIndex, 0, p.ShardCount-1):
@@ -88,7 +99,7 @@ func (p *Profile) Validate() error {
 // isWithin reports whether value is in [low, high]. NaN is in no range.
 func isWithin[T cmp.Ordered](value, low, high T) bool { return value >= low && value <= high }
 
-// Synthetic is a Workload at a constant rate from users to merchants.
+// Synthetic is a Workload of payments from users to merchants.
 type Synthetic struct {
 	profile                    Profile
 	senders, merchants, relays []client.ChainID
@@ -142,14 +153,18 @@ func NewSynthetic(profile Profile, accounts []Account) (*Synthetic, error) {
 	for position, index := range slices.Concat(senderIndexes[:]...) {
 		s.isShardSender[index] = position*profile.ShardCount/len(s.senders) == profile.ShardIndex
 	}
-	meanAmount := totalBalance / float64(s.CountPayments()) / runsPerBalance
+	// The top sender pays its share from one balance.
+	usableBalance := totalBalance / (1 + profile.TopSenderShare*float64(len(s.senders)-1))
+	meanAmount := usableBalance / float64(s.CountPayments()) / runsPerBalance
 	s.profile.MaxAmount = cmp.Or(profile.MaxAmount, client.Amount(min(max(2*meanAmount, 1), maxDefaultAmount)))
 	return s, nil
 }
 
 // CountPayments returns the number of payments of all shards together.
 func (s *Synthetic) CountPayments() int {
-	return max(int(math.Round(s.profile.Rate*s.profile.Duration.Seconds())), 1)
+	p := &s.profile
+	burstDuration := min(max(p.Duration-p.BurstStart, 0), p.BurstDuration)
+	return max(int(math.Round(p.Rate*(p.Duration.Seconds()+(p.BurstFactor-1)*burstDuration.Seconds()))), 1)
 }
 
 // countDuePayments returns 0 for one of several shards, whose share of the payments is random.
@@ -161,7 +176,14 @@ func (s *Synthetic) countDuePayments(offset time.Duration) int {
 }
 
 func (s *Synthetic) computeOffset(index int) time.Duration {
-	return time.Duration(float64(index) / s.profile.Rate * float64(time.Second))
+	p := &s.profile
+	seconds := float64(index) / p.Rate
+	if p.BurstDuration > 0 {
+		// These seconds of payments at Rate pass BurstFactor times faster.
+		burstSeconds := min(max(seconds-p.BurstStart.Seconds(), 0), p.BurstFactor*p.BurstDuration.Seconds())
+		seconds -= burstSeconds - burstSeconds/p.BurstFactor
+	}
+	return time.Duration(seconds * float64(time.Second))
 }
 
 // GeneratePayment returns the payment at index. It depends only on the profile, the
@@ -177,6 +199,9 @@ func (s *Synthetic) GeneratePayment(index int) *Payment {
 		},
 		RecipientIsOpen: true,
 	}
+	hasTopSender, hasTopMerchant := s.profile.TopSenderShare > 0, s.profile.TopMerchantShare > 0
+	involvesTopChain := hasTopSender && senderIndex == 0 || hasTopMerchant && payment.Recipient == s.merchants[0]
+	payment.isOther = (hasTopSender || hasTopMerchant) && !involvesTopChain
 	if len(s.relays) > 0 && random.Float64() < s.profile.RelayShare {
 		payment.HasVia, payment.Via = true, s.relays[random.IntN(len(s.relays))]
 	}
@@ -186,7 +211,18 @@ func (s *Synthetic) GeneratePayment(index int) *Payment {
 // drawSender returns the index in senders for the payment at index, and the source of its other fields.
 func (s *Synthetic) drawSender(index int) (senderIndex int, random *rand.Rand) {
 	random = rand.New(rand.NewPCG(s.profile.Seed, s.profile.Stream<<indexBits|uint64(index)))
+	if share := s.profile.TopSenderShare; share > 0 && random.Float64() < share {
+		return 0, random
+	}
 	return random.IntN(len(s.senders)), random
+}
+
+func (s *Synthetic) isShardPayment(index int) bool {
+	if s.profile.ShardCount == 1 {
+		return true
+	}
+	senderIndex, _ := s.drawSender(index)
+	return s.isShardSender[senderIndex]
 }
 
 func (s *Synthetic) listShardSenders() (senders []client.ChainID) {
@@ -212,12 +248,16 @@ func (s *Synthetic) drawMerchantRank(random *rand.Rand) int {
 
 func (s *Synthetic) schedulePayments(run *Run) {
 	shardCount, paymentCount := s.profile.ShardCount, s.CountPayments()
-	schedulerCount := min(int(s.profile.Rate)/shardCount/ratePerScheduler+1, runtime.GOMAXPROCS(0))
+	peakRate := s.profile.Rate
+	if s.profile.BurstDuration > 0 {
+		peakRate *= s.profile.BurstFactor
+	}
+	schedulerCount := min(int(peakRate)/shardCount/ratePerScheduler+1, runtime.GOMAXPROCS(0))
 	var schedulers sync.WaitGroup
 	for scheduler := range schedulerCount {
 		schedulers.Go(func() {
 			for index := scheduler; index < paymentCount; index += schedulerCount {
-				if senderIndex, _ := s.drawSender(index); !s.isShardSender[senderIndex] {
+				if !s.isShardPayment(index) {
 					continue
 				}
 				payment := s.GeneratePayment(index)

@@ -123,6 +123,7 @@ func newBenchCapacityCommand() *cobra.Command {
 	flags.DurationVar(&options.ProbeDuration, "probe-duration", 15*time.Second, "length of each trial of the search")
 	flags.Float64Var(&options.MinRate, "min-rate", 0, "lowest rate to try (default a sixteenth of --rate)")
 	flags.Float64Var(&options.MaxRate, "max-rate", 0, "highest rate to try; the value of --rate skips the search")
+	flags.IntVar(&options.PausedValidatorCount, "paused-validators", 0, "number of validators to pause during the middle third of each trial")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := cmp.Or(benchmark.parseFlags(), options.Validate(benchmark.config.Profile.Rate)); err != nil {
 			return err
@@ -163,6 +164,9 @@ func (result *capacityResult) writeFigures(output io.Writer) {
 	last := result.Trials[len(result.Trials)-1]
 	if last.ValidatorCPU > 0 {
 		fmt.Fprintf(output, "validator CPU\t%.0f us per payment\n", last.ValidatorCPU)
+	}
+	if pause := last.Pause; pause != nil {
+		fmt.Fprintf(output, "worst second of the pause\tp99 %.1f ms in the first two, %.1f ms after them\n", pause.EarlyP99, pause.LateP99)
 	}
 	writeLoadReport(output, last.Load)
 }

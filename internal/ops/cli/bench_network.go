@@ -124,7 +124,9 @@ func (b *benchFlags) runBenchmark(result benchResult, measure func(*bench.Sessio
 	if err != nil {
 		return err
 	}
+	restoreGCPercent := raiseGCPercent()
 	verdict, err := measure(session)
+	restoreGCPercent()
 	err = errors.Join(err, session.Close())
 	if verdict.Violations == nil { // The options do not fit the network, so no run began.
 		return err

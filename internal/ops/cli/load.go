@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,9 +22,10 @@ import (
 const (
 	loadProgressInterval = 5 * time.Second
 	// loadDrainTimeout is how long pending payments may complete after an interrupt.
-	loadDrainTimeout = 10 * time.Second
-	clientsUsage     = "number of clients, each of which submits to one node per partition"
-	seriesUsage      = "add per-second counts and histograms to the JSON output, for plots and for \"load merge\""
+	loadDrainTimeout   = 10 * time.Second
+	generatorGCPercent = 400
+	clientsUsage       = "number of clients, each of which submits to one node per partition"
+	seriesUsage        = "add per-second counts and histograms to the JSON output, for plots and for \"load merge\""
 )
 
 // loadFlags holds the flags of the load command.
@@ -79,6 +82,10 @@ func addProfileFlags(flags *pflag.FlagSet, profile *loadgen.Profile) {
 	flags.IntVar(&profile.MerchantCount, "merchants", profile.MerchantCount, "number of recipients (default a tenth of the chains, at most 10000)")
 	flags.Float64Var(&profile.Skew, "skew", profile.Skew, "exponent of the Zipf distribution over the merchants")
 	flags.Float64Var(&profile.TopMerchantShare, "top-merchant-share", profile.TopMerchantShare, "share of the payments that one merchant receives (default from --skew)")
+	flags.Float64Var(&profile.TopSenderShare, "top-sender-share", profile.TopSenderShare, "share of the payments that one chain sends")
+	flags.DurationVar(&profile.BurstDuration, "burst-duration", profile.BurstDuration, "length of one burst")
+	flags.DurationVar(&profile.BurstStart, "burst-start", profile.BurstStart, "time from the start of the load to the burst")
+	flags.Float64Var(&profile.BurstFactor, "burst-factor", profile.BurstFactor, "rate of the burst, as a multiple of --rate")
 	flags.Float64Var(&profile.RelayShare, "relay-share", profile.RelayShare, "share of the payments that go via a relay")
 	flags.Var((*decimalValue)(&profile.MaxAmount), "max-amount", "largest amount (default from 1 to 100, by the senders' balances)")
 }
@@ -93,6 +100,7 @@ func (f *loadFlags) runLoad(command *cobra.Command, _ []string) (err error) {
 	if start := f.options.StartAt; !start.IsZero() && time.Since(start) > f.options.Timeout {
 		return fmt.Errorf("--start-at is %s in the past", time.Since(start).Round(time.Second))
 	}
+	defer raiseGCPercent()()
 	target, err := loadgen.OpenTarget(command.Context(), *f.networkPath, f.target)
 	if err != nil {
 		return err
@@ -121,6 +129,15 @@ func (f *loadFlags) runLoad(command *cobra.Command, _ []string) (err error) {
 		return report.CheckFailures()
 	}
 	return nil
+}
+
+// raiseGCPercent makes a generator's garbage collections rare, unless GOGC is set. Each delays its submissions and results.
+func raiseGCPercent() (restore func()) {
+	if os.Getenv("GOGC") != "" {
+		return func() {}
+	}
+	previous := debug.SetGCPercent(generatorGCPercent)
+	return func() { debug.SetGCPercent(previous) }
 }
 
 func (f *loadFlags) buildWorkload(command *cobra.Command, target *loadgen.Target) (loadgen.Workload, error) {
@@ -209,5 +226,9 @@ func writeLoadReport(output io.Writer, report *loadgen.Report) {
 	fmt.Fprintf(output, "rate\t%.0f payments/s for %.1f s\n", report.PaymentsPerSecond, report.DurationSeconds)
 	fmt.Fprintf(output, "latency\tp50 %.1f ms, p99 %.1f ms, maximum %.1f ms\n", report.P50, report.P99, report.Max)
 	fmt.Fprintf(output, "worst 10 s window\tp99 %.1f ms\n", report.WorstWindowP99)
-	fmt.Fprintf(output, "generator CPU\t%.1f s\n", report.CPUSeconds)
+	if others := report.Others; others != nil {
+		fmt.Fprintf(output, "without the top chains\tp50 %.1f ms, p99 %.1f ms\n", others.P50, others.P99)
+	}
+	fmt.Fprintf(output, "generator CPU\t%.1f s; %.1f s stolen, %d garbage collections, submissions up to %.0f ms late\n",
+		report.CPUSeconds, report.StolenSeconds, report.CollectionCount, report.MaxLatenessMs)
 }

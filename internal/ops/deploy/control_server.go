@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"syscall"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
@@ -101,6 +102,10 @@ func (s *controlServer) runOperation(ctx context.Context, name, operation string
 		return struct{}{}, process.requestState(ctx, stateRequest{afterKill: func() error { return testnet.ClearDirectory(dataDirectory) }})
 	case operationStart:
 		return struct{}{}, process.requestState(ctx, stateRequest{shouldRun: true})
+	case operationPause:
+		return struct{}{}, process.requestState(ctx, stateRequest{signal: syscall.SIGSTOP})
+	case operationResume:
+		return struct{}{}, process.requestState(ctx, stateRequest{signal: syscall.SIGCONT})
 	case operationUsage:
 		return MeasureUsage(int(process.processID.Load())), nil
 	case operationPlainCopy:

@@ -28,6 +28,8 @@ const (
 	operationKill       = "kill"
 	operationErase      = "erase"
 	operationStart      = "start"
+	operationPause      = "pause"
+	operationResume     = "resume"
 	operationUsage      = "usage"
 	operationPlainCopy  = "plain-copy"
 	operationCopySource = "copy-source"
@@ -96,6 +98,16 @@ func (c *Controller) EraseData(ctx context.Context, node netdir.Node) error {
 // Start starts node unless it is running. It does not wait for readiness.
 func (c *Controller) Start(ctx context.Context, node netdir.Node) error {
 	return c.callOperation(ctx, node, operationStart, 0, &struct{}{})
+}
+
+// Pause sends SIGSTOP to node.
+func (c *Controller) Pause(ctx context.Context, node netdir.Node) error {
+	return c.callOperation(ctx, node, operationPause, 0, &struct{}{})
+}
+
+// Resume sends SIGCONT to node.
+func (c *Controller) Resume(ctx context.Context, node netdir.Node) error {
+	return c.callOperation(ctx, node, operationResume, 0, &struct{}{})
 }
 
 // MeasureUsage returns what the process of node has used.

@@ -101,6 +101,8 @@ type nodeProcess struct {
 
 // stateRequest starts a node, or kills it and suspends its restarts.
 type stateRequest struct {
+	// signal, if set, is sent to the running process, and replaces the other fields.
+	signal    os.Signal
 	shouldRun bool
 	// afterKill, if set, runs while the node has no process.
 	afterKill func() error
@@ -147,6 +149,10 @@ func (p *nodeProcess) superviseNode(ctx context.Context) error {
 			}
 			scheduleRestart()
 		case request := <-p.requests:
+			if request.signal != nil {
+				request.result <- run.sendSignal(request.signal)
+				continue
+			}
 			restartTimer.Stop()
 			run, err = p.applyRequest(ctx, run, request)
 			request.result <- err
@@ -179,6 +185,14 @@ type nodeRun struct {
 	startTime time.Time
 	exited    chan struct{}
 	exitErr   error
+}
+
+// sendSignal accepts a nil receiver.
+func (r *nodeRun) sendSignal(signal os.Signal) error {
+	if r == nil {
+		return errors.New("the node is not running")
+	}
+	return r.process.Signal(signal)
 }
 
 func (p *nodeProcess) waitForExit(run *nodeRun) {
