@@ -33,7 +33,7 @@ func describeLatestBlock(block *protocol.Block, batchHeight BatchHeight) latestB
 func decodeState(id ChainID, encoded []byte, header *protocol.Header) (engine.AccountState, Hash, error) {
 	if header.HasVersion(protocol.Version4) {
 		state, extension, err := v4.DecodeStateProof(id, encoded)
-		return account.DescribeState(&state, &extension), state.ComputeHash(id), err
+		return account.DescribeState(&state, &extension, header.Timestamp), state.ComputeHash(id), err
 	}
 	state, stateHash, err := chain.DecodeState(id, encoded)
 	return state.Describe(), stateHash, err

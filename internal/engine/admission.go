@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
@@ -14,8 +15,19 @@ var (
 	ErrBackpressure = errors.New("channel has too many undelivered messages")
 )
 
-// ErrInvalidOperation reports an operation that cannot be admitted as it is.
-var ErrInvalidOperation = errors.New("invalid operation")
+var (
+	// ErrInvalidOperation reports an operation that cannot be admitted as it is.
+	ErrInvalidOperation = errors.New("invalid operation")
+	// ErrHoldNotOpen is final: the capture or void has not executed and never will, because its hold has ended or can no longer be created.
+	ErrHoldNotOpen = errors.New("hold is not open")
+	// ErrUnknownHold reports a capture or void of a hold whose creation has not executed on this node, and still can.
+	ErrUnknownHold = errors.New("unknown hold")
+)
+
+// NewNotOpenError returns the error of Sender.FindSigningKey for a chain that is not open.
+func NewNotOpenError(id protocol.ChainID) error {
+	return fmt.Errorf("%w: chain %d is not open", ErrUnknownChain, id)
+}
 
 // Admission is the committed state as the mempool needs it.
 type Admission interface {
@@ -33,9 +45,10 @@ type Admission interface {
 type Sender interface {
 	Account
 	// FindSigningKey returns the key that must sign operation in epoch. It is zero for a committee change,
-	// which carries governance signatures instead. found is false if no key can authorize the operation.
-	FindSigningKey(operation *protocol.Operation, epoch *protocol.EpochRecord) (key protocol.PublicKey, found bool)
-	// CheckQuota reports why the batch after that of header would leave operation out. The error
+	// which carries governance signatures instead. If no key can authorize the operation, the error
+	// wraps ErrUnknownChain, ErrInvalidOperation, ErrHoldNotOpen or ErrUnknownHold.
+	FindSigningKey(operation *protocol.Operation, epoch *protocol.EpochRecord) (protocol.PublicKey, error)
+	// CheckQuota reports why the batch after that of header would leave out operation, which has a signing key. The error
 	// wraps ErrQuotaExceeded, ErrBackpressure or ErrInvalidOperation, or ErrChainRefused if the node's data is unreadable.
 	CheckQuota(operation *protocol.Operation, header *protocol.Header) error
 }
@@ -46,17 +59,26 @@ type SelfRoutingSender interface {
 	ListSelfRoutedRecipients() (map[protocol.ChainID]bool, error)
 }
 
-// AppendRecipients appends the recipient of each message that operation makes sender send.
+// AppendRecipients appends the recipient of each message that operation can make sender send.
 func AppendRecipients(recipients []protocol.ChainID, operation *protocol.Operation, sender Account) []protocol.ChainID {
 	switch operation.Kind {
 	case protocol.OperationPublish:
 		recipients = append(recipients, sender.State().Subscribers...)
-	case protocol.OperationSubscribe, protocol.OperationUnsubscribe:
+	case protocol.OperationSubscribe, protocol.OperationUnsubscribe, protocol.OperationCloseChain:
 		recipients = append(recipients, operation.Target)
 	case protocol.OperationTransfer:
-		for index := range operation.Legs {
-			recipients = append(recipients, operation.Legs[index].FirstHop())
+		recipients = appendFirstHops(recipients, operation.Legs)
+	case protocol.OperationCaptureHold:
+		if hold := sender.State().Holds.Find(operation.Hold.ID); hold != nil {
+			recipients = appendFirstHops(recipients, hold.Legs)
 		}
+	}
+	return recipients
+}
+
+func appendFirstHops(recipients []protocol.ChainID, legs []protocol.Leg) []protocol.ChainID {
+	for index := range legs {
+		recipients = append(recipients, legs[index].FirstHop())
 	}
 	return recipients
 }

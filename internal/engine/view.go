@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
+	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 )
 
 // ChainReader reads the committed versions of chains. A read of one chain fails with
@@ -79,6 +80,15 @@ type AccountState struct {
 	Subscribers, ApprovedSubscribers []protocol.ChainID
 	// Epoch is the latest epoch that the admin chain has decided. It is zero for any other chain.
 	Epoch protocol.Epoch
+
+	// The remaining fields are zero before protocol version 4. They and Owner are those at the time of the certified batch.
+	Status v4.Status
+	// Holds lists the open holds, and Held is their total, which Balance includes.
+	Holds v4.Holds
+	Held  protocol.Amount
+	// RecoveryTime, unless it is 0, is the later time from which RecoveredOwner replaces Owner.
+	RecoveryTime   protocol.Timestamp
+	RecoveredOwner protocol.PublicKey
 }
 
 // Outcome is what the state remembers about an executed operation.
@@ -86,6 +96,8 @@ type Outcome struct {
 	Result      protocol.Result
 	BlockHeight protocol.BlockHeight
 	BatchHeight protocol.BatchHeight
+	// FirstID, if Result.NamesFirstOperation, is the ID of the operation that has used the idempotency key.
+	FirstID protocol.OperationID
 	// The first DigestSize bytes of Digest are those of the operation's digest.
 	Digest     protocol.Hash
 	DigestSize uint8

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
@@ -11,8 +12,43 @@ import (
 
 // This file holds the fields that Version4 adds to an Operation.
 
-// prefixIdempotency precedes an Idempotency, which precedes the kind. No kind has this value.
-const prefixIdempotency = 0x80
+// Values of the byte that follows an operation's ID, beside those of OperationKind.
+const (
+	// prefixIdempotency precedes an Idempotency, which precedes the kind.
+	prefixIdempotency = 0x80
+	// kindSetVersion4Quota replaces OperationSetQuota if the quota sets a limit of Version4.
+	kindSetVersion4Quota = 0x40 | byte(OperationSetQuota)
+)
+
+// GetFirstVersion returns the first protocol version that has the kind and the fields of o.
+func (o *Operation) GetFirstVersion() uint32 {
+	if o.Idempotency != nil || o.setsVersion4Quota() {
+		return Version4
+	}
+	return o.Kind.GetFirstVersion()
+}
+
+func (o *Operation) setsVersion4Quota() bool {
+	return o.Kind == OperationSetQuota && o.Quota != nil && (o.Quota.LiveKeys != 0 || o.Quota.HoldBytes != 0)
+}
+
+// IsSignedByController reports whether k needs the signature of EpochExtension.ControllerKey.
+func (k OperationKind) IsSignedByController() bool {
+	return k == OperationFreeze || k == OperationUnfreeze || k == OperationRecoverOwner || k == OperationCloseChain
+}
+
+// IsSignedByResolver reports whether k needs the signature of the key that its hold names.
+func (k OperationKind) IsSignedByResolver() bool {
+	return k == OperationCaptureHold || k == OperationVoidHold
+}
+
+// SumLegs returns the total amount of valid legs, which cannot overflow.
+func SumLegs(legs []Leg) (total Amount) {
+	for index := range legs {
+		total += legs[index].Amount
+	}
+	return total
+}
 
 // Idempotency makes a later operation of the same chain with the same Key return the first, whatever its ID.
 type Idempotency struct {
@@ -82,20 +118,28 @@ func (o *Operation) validateHoldFields() error {
 		return fmt.Errorf("hold has %d legs, expected at most %d", max(len(o.Legs), len(o.Hold.Amounts)), MaxHoldLegs)
 	case o.Kind != OperationCreateHold && !o.Hold.ID.IsValid():
 		return fmt.Errorf("hold ID %s is not a UUIDv7", o.Hold.ID)
+	case o.Kind == OperationCaptureHold && len(o.Hold.Amounts) > 0 && slices.Max(o.Hold.Amounts) == 0:
+		return errors.New("every captured amount is 0; void the hold instead")
 	case o.Kind != OperationCreateHold:
 		return nil
-	case o.Hold.Deadline <= o.ID.Timestamp():
-		return fmt.Errorf("hold deadline is %s, expected a time after %s", o.Hold.Deadline.Time(), o.ID.Timestamp().Time())
+	case o.Hold.Deadline <= o.ID.Timestamp() || o.Hold.Deadline > o.ID.Timestamp().Add(MaxHoldLifetime):
+		return fmt.Errorf("hold deadline is %s, expected a time within %d days after %s",
+			o.Hold.Deadline.Time(), MaxHoldLifetime/(24*time.Hour), o.ID.Timestamp().Time())
 	case o.Owner.IsZero():
 		return errors.New("the key that captures or voids the hold is missing")
+	case o.Owner.hasSmallOrder():
+		return fmt.Errorf("resolver %w", o.Owner.Validate())
 	}
 	return validateLegs(o.Legs)
 }
 
-// measureAccountFields returns an upper bound on the encoded size of o.Idempotency and o.Hold.
+// measureAccountFields returns an upper bound on the encoded size of the fields that Version4 adds.
 func (o *Operation) measureAccountFields() (size int) {
 	if o.Idempotency != nil {
 		size += len(o.Idempotency.Key) + 2*binary.MaxVarintLen64
+	}
+	if o.setsVersion4Quota() {
+		size += 2 * binary.MaxVarintLen64
 	}
 	if o.Hold != nil {
 		size += len(o.Hold.ID) + (1+len(o.Hold.Amounts))*binary.MaxVarintLen64

@@ -18,8 +18,8 @@ const (
 	// The remaining results exist from Version4 on.
 	ResultChainFrozen
 	ResultChainClosed
-	// ResultHoldNotOpen means that the hold has been captured or voided, has expired, or never existed.
-	ResultHoldNotOpen
+	// ResultHoldExpired means that the deadline of a new hold had already passed.
+	ResultHoldExpired
 	// ResultHoldExceeded means that the amounts of a capture do not fit the hold's legs.
 	ResultHoldExceeded
 	ResultNoRecovery
@@ -31,11 +31,14 @@ const (
 
 var resultNames = []string{
 	"", "applied", "insufficient_funds", "already_open", "epoch_mismatch", "quota_exceeded",
-	"chain_frozen", "chain_closed", "hold_not_open", "hold_exceeded", "no_recovery", "repeated", "key_conflict",
+	"chain_frozen", "chain_closed", "hold_expired", "hold_exceeded", "no_recovery", "repeated", "key_conflict",
 }
 
 // IsValid reports whether r is one of the results.
 func (r Result) IsValid() bool { return r != 0 && int(r) < len(resultNames) }
+
+// NamesFirstOperation reports whether r comes with the ID of the operation that has used the idempotency key.
+func (r Result) NamesFirstOperation() bool { return r == ResultRepeated || r == ResultKeyConflict }
 
 func (r Result) String() string { return formatEnum(resultNames, r) }
 

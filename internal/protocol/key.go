@@ -67,9 +67,13 @@ func (r *EpochRecord) ValidateKeys() error {
 // ValidateKeys checks the keys to which o gives authority. Each costs about as much as a signature check.
 func (o *Operation) ValidateKeys() error {
 	switch o.Kind {
-	case OperationChangeOwner, OperationOpenChain, OperationRecoverOwner, OperationCreateHold:
+	case OperationChangeOwner, OperationOpenChain, OperationRecoverOwner:
 		if err := o.Owner.Validate(); err != nil {
 			return fmt.Errorf("owner %w", err)
+		}
+	case OperationCreateHold:
+		if err := o.Owner.Validate(); err != nil {
+			return fmt.Errorf("resolver %w", err)
 		}
 	case OperationChangeCommittee:
 		return o.Change.Record.ValidateKeys()

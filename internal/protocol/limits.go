@@ -20,7 +20,11 @@ const (
 	MaxOperationBytes   = 2 << 20
 	MaxSubscribers      = 64
 	// MaxHoldLegs bounds the legs of one hold, which the payer's state stores.
-	MaxHoldLegs            = 16
+	MaxHoldLegs = 16
+	// MaxHoldLifetime bounds the time from the timestamp of a hold's ID to its deadline.
+	MaxHoldLifetime = 366 * 24 * time.Hour
+	// MaxHoldBytes bounds Quota.HoldBytes, because a chain's open holds are hashed, saved and sent as a whole.
+	MaxHoldBytes           = 1 << 20
 	MaxIdempotencyKeyBytes = 255
 	MaxIdempotencyLifetime = 24 * time.Hour
 )

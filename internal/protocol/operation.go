@@ -151,6 +151,9 @@ func (o *Operation) appendSignedFields(buffer []byte) []byte {
 	if o.Idempotency != nil {
 		buffer = o.Idempotency.appendTo(append(buffer, prefixIdempotency))
 	}
+	if o.setsVersion4Quota() {
+		return o.Quota.AppendVersion4(append(buffer, kindSetVersion4Quota))
+	}
 	buffer = append(buffer, byte(o.Kind))
 	switch o.Kind {
 	case OperationTransfer:
@@ -210,6 +213,14 @@ func (o *Operation) DecodeWithoutChain(reader *codec.Reader, legs *codec.Arena[L
 		o.Idempotency = readIdempotency(reader)
 		kind = reader.ReadUint8()
 	}
+	if kind == kindSetVersion4Quota {
+		o.Kind, o.Quota = OperationSetQuota, new(ReadVersion4Quota(reader))
+		if !o.setsVersion4Quota() {
+			reader.Failf("quota has the kind %#x, but sets no limit of protocol version %d", kind, Version4)
+		}
+		reader.ReadFixed(o.Signature[:])
+		return
+	}
 	switch o.Kind = checkEnum[OperationKind](reader, operationKindNames, kind); o.Kind {
 	case OperationTransfer:
 		o.Legs = ReadLegs(reader, legs)
@@ -260,11 +271,8 @@ func (o *Operation) Validate() error { return o.ValidateForVersion(Version) }
 
 // ValidateForVersion is Validate for execution under the rules of a protocol version.
 func (o *Operation) ValidateForVersion(version uint32) error {
-	if first := o.Kind.GetFirstVersion(); first > max(version, Version1) {
-		return fmt.Errorf("a %s operation needs protocol version %d, but the version is %d", o.Kind, first, version)
-	}
-	if o.Idempotency != nil && version < Version4 {
-		return fmt.Errorf("an idempotency key needs protocol version %d, but the version is %d", Version4, version)
+	if err := o.CheckVersion(version); err != nil {
+		return err
 	}
 	err := o.ValidateFields()
 	if err == nil && o.Kind == OperationChangeCommittee {
@@ -274,6 +282,20 @@ func (o *Operation) ValidateForVersion(version uint32) error {
 		return err
 	}
 	return o.ValidateKeys()
+}
+
+// CheckVersion reports a kind or a field that a protocol version lacks.
+func (o *Operation) CheckVersion(version uint32) error {
+	first := o.GetFirstVersion()
+	switch {
+	case first <= max(version, Version1):
+		return nil
+	case first == o.Kind.GetFirstVersion():
+		return fmt.Errorf("a %s operation needs protocol version %d, but the version is %d", o.Kind, first, version)
+	case o.Idempotency != nil:
+		return fmt.Errorf("an idempotency key needs protocol version %d, but the version is %d", first, version)
+	}
+	return fmt.Errorf("a quota of idempotency keys or holds needs protocol version %d, but the version is %d", first, version)
 }
 
 // ValidateFields is the part of Validate that takes no longer than decoding o.
@@ -316,6 +338,9 @@ func (o *Operation) ValidateFields() error {
 	case OperationSetQuota:
 		if o.Quota == nil || *o.Quota == (Quota{}) {
 			return errors.New("quota sets no limit")
+		}
+		if o.Quota.HoldBytes > MaxHoldBytes {
+			return fmt.Errorf("quota of hold bytes is %d, expected at most %d", o.Quota.HoldBytes, MaxHoldBytes)
 		}
 	case OperationSetSubscriptionPolicy:
 		if o.Policy != SubscriptionsOpen && o.Policy != SubscriptionsApproved {

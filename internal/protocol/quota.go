@@ -18,6 +18,12 @@ const (
 	SmallOperationDivisor = 8
 )
 
+// The defaults of the fields that Version4 adds to a Quota.
+const (
+	DefaultLiveKeys  = 100_000
+	DefaultHoldBytes = 64 << 10
+)
+
 // Quota limits what a chain can make every validator store without moving money. A field that is 0 is unset.
 type Quota struct {
 	// RecordBytes bounds the growth of the chain's records.
@@ -26,6 +32,10 @@ type Quota struct {
 	UnpaidBytesPerHour uint64
 	// PlaceholdersPerHour bounds the unopened chains that it pays and the new publishers that it contacts.
 	PlaceholdersPerHour uint64
+	// LiveKeys bounds the chain's idempotency keys that have not expired, from Version4 on.
+	LiveKeys uint64
+	// HoldBytes bounds the size of its open holds, from Version4 on.
+	HoldBytes uint64
 }
 
 // FillFrom returns q with each unset field taken from other.
@@ -34,22 +44,37 @@ func (q Quota) FillFrom(other Quota) Quota {
 		cmp.Or(q.RecordBytes, other.RecordBytes),
 		cmp.Or(q.UnpaidBytesPerHour, other.UnpaidBytesPerHour),
 		cmp.Or(q.PlaceholdersPerHour, other.PlaceholdersPerHour),
+		cmp.Or(q.LiveKeys, other.LiveKeys),
+		cmp.Or(q.HoldBytes, other.HoldBytes),
 	}
 }
 
 // FillDefaults returns q with the default in each unset field.
 func (q Quota) FillDefaults() Quota {
-	return q.FillFrom(Quota{DefaultRecordBytes, DefaultUnpaidBytesPerHour, DefaultPlaceholdersPerHour})
+	return q.FillFrom(Quota{DefaultRecordBytes, DefaultUnpaidBytesPerHour, DefaultPlaceholdersPerHour, DefaultLiveKeys, DefaultHoldBytes})
 }
 
-// AppendTo implements codec.Encoder.
+// AppendTo implements codec.Encoder for the fields of Version2.
 func (q Quota) AppendTo(buffer []byte) []byte {
 	return codec.AppendUvarint(codec.AppendUvarint(codec.AppendUvarint(buffer, q.RecordBytes), q.UnpaidBytesPerHour), q.PlaceholdersPerHour)
 }
 
 // ReadQuota reads a value written by AppendTo.
 func ReadQuota(reader *codec.Reader) Quota {
-	return Quota{reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()}
+	return Quota{RecordBytes: reader.ReadUvarint(), UnpaidBytesPerHour: reader.ReadUvarint(), PlaceholdersPerHour: reader.ReadUvarint()}
+}
+
+// AppendVersion4 appends every field.
+func (q Quota) AppendVersion4(buffer []byte) []byte {
+	return codec.AppendUvarint(codec.AppendUvarint(q.AppendTo(buffer), q.LiveKeys), q.HoldBytes)
+}
+
+// ReadVersion4Quota reads a value written by AppendVersion4.
+func ReadVersion4Quota(reader *codec.Reader) Quota {
+	quota := ReadQuota(reader)
+	quota.LiveKeys = reader.ReadUvarint()
+	quota.HoldBytes = reader.ReadUvarint()
+	return quota
 }
 
 // SubscriptionPolicy selects the chains that may subscribe to a publisher.

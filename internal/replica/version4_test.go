@@ -276,11 +276,11 @@ func TestVersion4AnswersARepeatUntilItsOutcomeExpires(t *testing.T) {
 	require.ErrorIs(t, n.submitOperation(operation).Err, ErrOutcomeUnknown, "an executed operation must not be reported as expired")
 }
 
-func TestVersion4RefusesReservedOperationsAndCongestedRecipients(t *testing.T) {
+func TestVersion4RefusesControlsWithoutAControllerAndCongestedRecipients(t *testing.T) {
 	c := launchCluster(t, nil, withLargeBalances)
 	n := c.nodes[0]
-	reserved := protocol.Operation{ID: c.newTransfer(0, 1, 0).ID, Kind: protocol.OperationCancelRecovery}
-	require.ErrorIs(t, n.submitOperation(c.signOperation(reserved)).Err, ErrInvalidOperation)
+	freeze := protocol.Operation{ID: c.newTransfer(0, 1, 0).ID, Kind: protocol.OperationFreeze}
+	require.ErrorIs(t, n.submitOperation(c.signOperation(freeze)).Err, ErrInvalidOperation)
 
 	c.stopChain(1, c.nodes...)
 	c.RunFor(3 * time.Second)

@@ -57,6 +57,15 @@ func (a account) ListSelfRoutedRecipients() (map[protocol.ChainID]bool, error) {
 	return recipients, err
 }
 
+// FindSigningKey implements engine.Sender.
+func (a account) FindSigningKey(operation *protocol.Operation, epoch *protocol.EpochRecord) (protocol.PublicKey, error) {
+	key, found := a.Chain.FindSigningKey(operation, epoch)
+	if !found {
+		return key, engine.NewNotOpenError(operation.Chain)
+	}
+	return key, nil
+}
+
 // ReadSender implements engine.Admission.
 func (x *Executor) ReadSender(id protocol.ChainID) (engine.Sender, error) {
 	version, err := x.ReadChainOrPlaceholder(id)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/account"
+	"github.com/corvane-pay/cairn/internal/ledger/v4/idempotency"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/partition"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
@@ -25,11 +26,12 @@ type admission struct {
 type sender struct {
 	accountVersion
 	context account.Context
+	keys    idempotency.Checker
 }
 
 func newAdmission(state *chainState) *admission {
 	a := &admission{state: state}
-	a.sender.context = account.Context{Network: state.network, Source: &a.sender}
+	a.sender.context = account.Context{Network: state.network, Source: &a.sender, Keys: &a.sender.keys}
 	return a
 }
 
@@ -39,13 +41,19 @@ func (a *admission) ReadSender(id protocol.ChainID) (engine.Sender, error) {
 	if err != nil && !errors.Is(err, engine.ErrUnknownChain) {
 		return nil, err
 	}
-	a.sender.accountVersion = accountVersion{state: a.state, draft: account.Draft{Row: row}, details: details}
-	return &a.sender, nil
+	s := &a.sender
+	s.accountVersion = newAccountVersion(a.state, &row, details)
+	s.context.Timestamp = s.timestamp
+	s.keys.Reset(a.state.partition.Keys(), s.timestamp)
+	s.draft.StartOperations(&s.context)
+	s.details = s.draft.GetDetails(s)
+	return s, nil
 }
 
 // CheckBackpressure implements engine.Admission. Only the certified congestion matters, and not the sender's own backlog.
 func (a *admission) CheckBackpressure(admitted engine.Sender, operation *protocol.Operation, _ uint64) error {
-	if err := a.filter.CheckOperation(a.state.partition, operation, admitted.(*sender).details.Subscribers); err != nil {
+	s := admitted.(*sender)
+	if err := a.filter.CheckOperation(a.state.partition, operation, s.details.Subscribers, s.draft.ListPayout(s, operation)); err != nil {
 		return &translatedError{err, engine.ErrBackpressure}
 	}
 	return nil
@@ -62,12 +70,30 @@ func (s *sender) CountUndelivered() uint64 {
 	return s.state.partition.Streams().CountUnfinished(s.draft.Chain, maxCountedMessages)
 }
 
-func (s *sender) FindSigningKey(operation *protocol.Operation, epoch *protocol.EpochRecord) (protocol.PublicKey, bool) {
-	return s.draft.FindSigningKey(epoch, operation)
+func (s *sender) FindSigningKey(operation *protocol.Operation, epoch *protocol.EpochRecord) (protocol.PublicKey, error) {
+	s.context.Epoch = epoch
+	switch key, err := s.draft.FindSigningKey(&s.context, operation); {
+	case err == nil:
+		return key, nil
+	case errors.Is(err, account.ErrNotOpen):
+		return key, engine.NewNotOpenError(operation.Chain)
+	case errors.Is(err, account.ErrHoldNotOpen):
+		return key, s.explainMissingHold(operation.Hold.ID)
+	default:
+		return key, fmt.Errorf("%w: %w", engine.ErrInvalidOperation, err)
+	}
 }
 
-func (s *sender) CheckQuota(operation *protocol.Operation, header *protocol.Header) error {
-	s.context.Timestamp = header.Timestamp
+// explainMissingHold gives the final answer only if the ID of the hold can no longer execute, because this node may lag.
+func (s *sender) explainMissingHold(id protocol.OperationID) error {
+	status, _, err := s.state.partition.FindOperation(s.draft.Chain, id)
+	if err != nil || status == partition.OperationPending {
+		return fmt.Errorf("%w: chain %d has not created hold %s yet", engine.ErrUnknownHold, s.draft.Chain, id)
+	}
+	return fmt.Errorf("%w: hold %s of chain %d was captured or voided, has expired, or was never created", engine.ErrHoldNotOpen, id, s.draft.Chain)
+}
+
+func (s *sender) CheckQuota(operation *protocol.Operation, _ *protocol.Header) error {
 	switch err := s.draft.CheckAdmission(&s.context, operation); {
 	case err == nil:
 		return nil

@@ -42,7 +42,8 @@ func (e *execution) IterateOutcomes(yield func(*engine.Request, engine.Outcome) 
 		}
 		for index := range block.Operations {
 			shortDigest := [v4.ShortDigestBytes]byte(requests[index].Digest[:])
-			if !yield(&requests[index], newOutcome(block.Operations[index].Result, block.Height, e.header.Height, shortDigest)) {
+			executed := &block.Operations[index]
+			if !yield(&requests[index], newOutcome(executed.Result, block.Height, e.header.Height, shortDigest, executed.FirstID)) {
 				return
 			}
 		}
@@ -51,9 +52,10 @@ func (e *execution) IterateOutcomes(yield func(*engine.Request, engine.Outcome) 
 }
 
 func newOutcome(
-	result protocol.Result, blockHeight protocol.BlockHeight, batchHeight protocol.BatchHeight, shortDigest [v4.ShortDigestBytes]byte,
+	result protocol.Result, blockHeight protocol.BlockHeight, batchHeight protocol.BatchHeight,
+	shortDigest [v4.ShortDigestBytes]byte, firstID protocol.OperationID,
 ) engine.Outcome {
-	outcome := engine.Outcome{Result: result, BlockHeight: blockHeight, BatchHeight: batchHeight}
+	outcome := engine.Outcome{Result: result, BlockHeight: blockHeight, BatchHeight: batchHeight, FirstID: firstID}
 	outcome.DigestSize = uint8(v4.CountDigestBytes(&shortDigest))
 	outcome.HasWeakDigest = outcome.DigestSize == v4.WeakDigestBytes
 	copy(outcome.Digest[:], shortDigest[:])

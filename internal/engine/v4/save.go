@@ -61,8 +61,8 @@ type chainFailure struct {
 type pendingSavepoint struct {
 	changes savepoint.Changes
 	maps    map[durable.MapID]pendingMap
-	// rewritesRefunds reports that the stored refunds are damaged.
-	rewritesRefunds bool
+	// damagedMaps lists the maps of the partition whose stored pages are damaged, and that memory has whole.
+	damagedMaps []durable.MapID
 
 	certificate *protocol.Certificate
 	description savepoint.Description
@@ -85,8 +85,7 @@ func newSaver(state *chainState, loaded *durable.State) *saver {
 	s.pendingRecords = map[protocol.ChainID]*pendingSavepoint{}
 	s.surplusPages = map[durable.MapID][]storage.Key{}
 	s.setDurable(loaded.Certificate, loaded.Unsaved)
-	restored := loaded.Restorer.State()
-	s.stored = storedRoots{records: loaded.RecordRoots, inbox: restored.Inbox, refunds: restored.Refunds}
+	s.stored = newStoredRoots(loaded)
 	for _, missing := range loaded.Missing {
 		s.omitted[missing.Chain] = true
 	}
@@ -183,6 +182,7 @@ func (s *saver) recordBatch(batch *v4.Batch, isSavepoint bool) {
 	queued.queueOffset = s.committedBytes
 	queued.maps[durable.Inbox] = pendingMap{version: p.Inbox().Map()}
 	queued.maps[durable.Refunds] = pendingMap{version: p.Streams().Refunds()}
+	queued.maps[durable.Keys] = pendingMap{version: p.Keys().Map()}
 	s.state.mutex.Lock()
 	s.current, s.queue = newPendingSavepoint(), append(s.queue, queued)
 	s.state.mutex.Unlock()
@@ -199,7 +199,7 @@ func (s *saver) startWrite() {
 	write := savepointWrite{store: s.state.store, pendingSavepoint: s.queue[0]}
 	for _, id := range slices.SortedFunc(maps.Keys(write.maps), durable.CompareMapIDs) {
 		change := durable.MapChange{ID: id, Current: write.maps[id].version, SurplusPages: s.surplusPages[id]}
-		if id != durable.Refunds || !write.rewritesRefunds {
+		if !slices.Contains(write.damagedMaps, id) {
 			change.Previous = s.stored.getRoot(id)
 		}
 		write.mapChanges = append(write.mapChanges, change)

@@ -13,18 +13,24 @@ import (
 
 // storedRoots holds the versions that the next save of each map is compared with.
 type storedRoots struct {
-	records        map[protocol.ChainID]merkle.Ref
-	inbox, refunds merkle.Ref
+	records map[protocol.ChainID]merkle.Ref
+	// partitionMaps has the maps that belong to no chain.
+	partitionMaps map[durable.MapID]merkle.Ref
+}
+
+func newStoredRoots(loaded *durable.State) storedRoots {
+	s := storedRoots{records: loaded.RecordRoots, partitionMaps: map[durable.MapID]merkle.Ref{}}
+	for _, root := range durable.ListPartitionMaps(new(loaded.Restorer.State())) {
+		s.partitionMaps[root.ID] = root.Ref
+	}
+	return s
 }
 
 func (s *storedRoots) getRoot(id durable.MapID) merkle.Ref {
-	switch chain, isOfChain := id.FindChain(); {
-	case isOfChain:
+	if chain, isOfChain := id.FindChain(); isOfChain {
 		return s.records[chain]
-	case id == durable.Inbox:
-		return s.inbox
 	}
-	return s.refunds
+	return s.partitionMaps[id]
 }
 
 func (s *storedRoots) setRoot(id durable.MapID, root merkle.Ref) {
@@ -33,10 +39,8 @@ func (s *storedRoots) setRoot(id durable.MapID, root merkle.Ref) {
 		delete(s.records, chain)
 	case isOfChain:
 		s.records[chain] = root
-	case id == durable.Inbox:
-		s.inbox = root
 	default:
-		s.refunds = root
+		s.partitionMaps[id] = root
 	}
 }
 

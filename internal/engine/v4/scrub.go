@@ -183,15 +183,17 @@ func (s *scrubber) scrubSegments(lease *savepoint.Lease) error {
 	return nil
 }
 
-// scrubPartitionMaps writes the refunds again from memory. Only a restore can replace a page of the inbox.
-func (s *scrubber) scrubPartitionMaps(lease *savepoint.Lease) error {
-	stored := decodePartitionState(lease)
-	if err := s.scrubMap(lease.Height, durable.Refunds, stored.Refunds); err != nil && s.waitErr == nil {
-		s.state.config.Logger.Warn("saving the damaged refunds again", "error", err)
-		s.postRepair(func() { s.saver.current.rewritesRefunds = true })
+// scrubPartitionMaps writes the refunds and the idempotency keys again from memory. Only a restore can replace a page of the inbox.
+func (s *scrubber) scrubPartitionMaps(lease *savepoint.Lease) (inboxErr error) {
+	for _, root := range durable.ListPartitionMaps(new(decodePartitionState(lease))) {
+		switch err := s.scrubMap(lease.Height, root.ID, root.Ref); {
+		case err == nil || s.waitErr != nil:
+		case root.ID == durable.Inbox:
+			inboxErr = fmt.Errorf("partition %d restores from its peers at its next start: %w", s.state.config.Partition, err)
+		default:
+			s.state.config.Logger.Warn("saving a damaged map again", "map", root.ID.String(), "error", err)
+			s.postRepair(func() { s.saver.current.damagedMaps = append(s.saver.current.damagedMaps, root.ID) })
+		}
 	}
-	if err := s.scrubMap(lease.Height, durable.Inbox, stored.Inbox); err != nil && s.waitErr == nil {
-		return fmt.Errorf("partition %d restores from its peers at its next start: %w", s.state.config.Partition, err)
-	}
-	return nil
+	return inboxErr
 }

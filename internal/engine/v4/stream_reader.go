@@ -43,7 +43,7 @@ func (a *admission) CheckCongestion(payer protocol.ChainID, leg protocol.Leg) er
 		return err
 	}
 	transfer := &protocol.Operation{Chain: payer, Kind: protocol.OperationTransfer, Legs: []protocol.Leg{leg}}
-	if err := a.filter.CheckOperation(a.state.partition, transfer, nil); err != nil {
+	if err := a.filter.CheckOperation(a.state.partition, transfer, nil, nil); err != nil {
 		return &translatedError{err, engine.ErrBackpressure}
 	}
 	return nil

@@ -21,10 +21,16 @@ type accountVersion struct {
 	state   *chainState
 	draft   account.Draft
 	details *account.Details
+	// timestamp is that of the batch after which the chain has this version.
+	timestamp protocol.Timestamp
+}
+
+func newAccountVersion(state *chainState, row *v4.Row, details *account.Details) accountVersion {
+	return accountVersion{state: state, draft: account.Draft{Row: *row}, details: details, timestamp: state.certificate.Header.Timestamp}
 }
 
 func (a *accountVersion) State() engine.AccountState {
-	return account.DescribeState(&a.draft.State, &a.details.Extension)
+	return account.DescribeState(&a.draft.State, &a.details.Extension, a.timestamp)
 }
 
 func (a *accountVersion) FindOutcome(id protocol.OperationID) (engine.Outcome, bool, error) {
@@ -40,7 +46,7 @@ func (a *accountVersion) FindOutcome(id protocol.OperationID) (engine.Outcome, b
 	if status != partition.OperationExecuted {
 		return engine.Outcome{}, false, err
 	}
-	return newOutcome(record.Result, record.BlockHeight, record.Batch.Height, record.ShortDigest), true, nil
+	return newOutcome(record.Result, record.BlockHeight, record.Batch.Height, record.ShortDigest, record.FirstID), true, nil
 }
 
 func (a *accountVersion) IsOutcomeDropped(id protocol.OperationID) bool {
@@ -153,7 +159,7 @@ func (r *reader) loadVersion(id protocol.ChainID, needsProof bool) (*chainVersio
 		return nil, err
 	}
 	version := &chainVersion{
-		accountVersion:   accountVersion{state: state, draft: account.Draft{Row: row}, details: details},
+		accountVersion:   newAccountVersion(state, &row, details),
 		certificate:      state.certificate,
 		undeliveredCount: state.partition.Streams().CountUnfinished(id, math.MaxUint64),
 	}

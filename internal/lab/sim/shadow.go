@@ -38,6 +38,7 @@ func (p *shadowPartition) ReadPage(ref merkle.Ref) ([]byte, error)            { 
 func (p *shadowPartition) OpenRecordPages(protocol.ChainID) merkle.PageSource { return p }
 func (p *shadowPartition) OpenInboxPages() merkle.PageSource                  { return p }
 func (p *shadowPartition) OpenRefundPages() merkle.PageSource                 { return p }
+func (p *shadowPartition) OpenKeyPages() merkle.PageSource                    { return p }
 func (p *shadowPartition) SaveChain(*v4.Snapshot, v4.Hash, merkle.Map)        {}
 func (p *shadowPartition) OmitChain(manifest.Leaf, protocol.BatchHeight)      {}
 func (p *shadowPartition) SaveSegment(uint64, []byte)                         {}

@@ -39,6 +39,7 @@ func (m *memoryRows) ReadPage(ref merkle.Ref) ([]byte, error)            { retur
 func (m *memoryRows) OpenRecordPages(protocol.ChainID) merkle.PageSource { return m }
 func (m *memoryRows) OpenInboxPages() merkle.PageSource                  { return m }
 func (m *memoryRows) OpenRefundPages() merkle.PageSource                 { return m }
+func (m *memoryRows) OpenKeyPages() merkle.PageSource                    { return m }
 
 func commitVersion4(t *testing.T, accounts []Account) *protocol.Genesis {
 	document := newDocument()

@@ -87,6 +87,7 @@ func (p *streamPartition) ReadPage(ref merkle.Ref) ([]byte, error)            { 
 func (p *streamPartition) OpenRecordPages(protocol.ChainID) merkle.PageSource { return p }
 func (p *streamPartition) OpenInboxPages() merkle.PageSource                  { return p }
 func (p *streamPartition) OpenRefundPages() merkle.PageSource                 { return p }
+func (p *streamPartition) OpenKeyPages() merkle.PageSource                    { return p }
 func (p *streamPartition) SaveChain(*v4.Snapshot, v4.Hash, merkle.Map)        {}
 func (p *streamPartition) OmitChain(manifest.Leaf, protocol.BatchHeight)      {}
 func (p *streamPartition) SaveSegment(uint64, []byte)                         {}

@@ -53,6 +53,7 @@ func newAccountOperations(chain protocol.ChainID) []protocol.Operation {
 		{Kind: protocol.OperationCreateHold, Legs: legs, Owner: key, Hold: &protocol.HoldTerms{Deadline: protocoltest.GenesisTime + 1}},
 		{Kind: protocol.OperationCaptureHold, Hold: &protocol.HoldTerms{ID: sampleID, Amounts: []protocol.Amount{4}}},
 		{Kind: protocol.OperationVoidHold, Hold: &protocol.HoldTerms{ID: sampleID}},
+		{Kind: protocol.OperationSetQuota, Quota: &protocol.Quota{RecordBytes: 1, LiveKeys: 2, HoldBytes: 3}},
 	}
 	for index := range operations {
 		operations[index].Chain, operations[index].ID = chain, sampleID
@@ -71,8 +72,13 @@ func newSampleBatch() *v4.Batch {
 	}}
 	for _, operation := range newAccountOperations(3) {
 		executed := v4.Executed{Operation: operation, Result: protocol.ResultChainFrozen}
-		if operation.Kind == protocol.OperationCaptureHold {
+		switch {
+		case operation.Kind == protocol.OperationCaptureHold:
 			executed.Result, executed.Payout = protocol.ResultApplied, []protocol.Leg{{Recipient: 300, Amount: 4}}
+		case operation.Kind == protocol.OperationRecoverOwner:
+			executed.Result, executed.RecoveryTime = protocol.ResultApplied, 9
+		case operation.Idempotency != nil:
+			executed.Result, executed.FirstID = protocol.ResultRepeated, sampleID
 		}
 		operations = append(operations, executed)
 	}
@@ -98,8 +104,9 @@ func newSampleBatch() *v4.Batch {
 
 func newSampleSnapshot() *v4.Snapshot {
 	extension := &v4.Extension{
-		Subscribers: []protocol.ChainID{1, 2}, ApprovedSubscribers: []protocol.ChainID{2}, Records: sampleRef, Holds: sampleRef, Held: 4,
-		Quota: protocol.Quota{RecordBytes: 5}, KeyUsage: v4.HourlyUsage{Amount: 6, Hour: 7}, Epoch: 8,
+		Subscribers: []protocol.ChainID{1, 2}, ApprovedSubscribers: []protocol.ChainID{2}, Records: sampleRef,
+		Holds: v4.Holds{{ID: sampleID, Deadline: 4, Resolver: protocol.PublicKey{4}, Legs: []protocol.Leg{{Recipient: 300, Amount: 1, Reference: []byte("order-1")}}}},
+		Quota: protocol.Quota{RecordBytes: 5, LiveKeys: 6, HoldBytes: 7}, Epoch: 8,
 		RecoveryTime: 9, RecoveredOwner: protocol.PublicKey{10}, Policy: protocol.SubscriptionsOpen,
 	}
 	state := v4.State{
@@ -113,7 +120,7 @@ func newSampleSnapshot() *v4.Snapshot {
 func newSampleState() *v4.PartitionState {
 	return &v4.PartitionState{
 		Peers:      []v4.Peer{{Height: 1, Congestion: v4.Congestion{Recipients: []protocol.ChainID{5}, Publishers: []protocol.ChainID{3}}}},
-		Publishers: []v4.CongestedPublisher{{Chain: 3, Subscriber: 5}}, Inbox: sampleRef,
+		Publishers: []v4.CongestedPublisher{{Chain: 3, Subscriber: 5}}, Inbox: sampleRef, Keys: sampleRef,
 		Outcomes: v4.LogState{Segments: v4.Prefix{Length: 2, Bytes: 3, Root: v4.Hash{4}}, ExpiredCount: 1, CoveredFrom: 10_000},
 	}
 }

@@ -15,6 +15,8 @@ const (
 	tagCongestion
 	tagPartitionState
 	tagSegment
+	tagKeyID
+	tagKeyFields
 )
 
 // Hash is a SHA-256 digest.

@@ -32,10 +32,11 @@ func (a Action) String() string {
 	return [...]string{"accept", "forward", "refund", "ignore"}[a-ActionAccept]
 }
 
-// The bits beside an encoded action or result. A list without its bit is empty and omitted.
+// The bits beside an encoded action or result. A field without its bit is zero and omitted.
 const (
-	FlagSubscribers = 0x80
-	FlagPayout      = 0x40
+	FlagSubscribers  = 0x80
+	FlagPayout       = 0x40
+	FlagRecoveryTime = 0x20
 )
 
 // Consumed is a message in its recipient's block.
@@ -117,7 +118,11 @@ type Executed struct {
 	Subscribers []protocol.ChainID
 	// Payout holds the legs that a capture or a closure pays, which its signed fields do not determine.
 	Payout []protocol.Leg
-	Result protocol.Result
+	// RecoveryTime is when an applied recovery takes effect. A replay needs it, because it may lack the epoch's record.
+	RecoveryTime protocol.Timestamp
+	// FirstID, if Result.NamesFirstOperation, is the ID of the operation that has used the idempotency key.
+	FirstID protocol.OperationID
+	Result  protocol.Result
 }
 
 // GetLegs returns the legs that the operation has paid, or that a declined transfer has not.
@@ -177,6 +182,10 @@ func (e *Executed) appendInBlock(buffer []byte) []byte {
 		return codec.AppendUvarints(append(buffer, byte(e.Result)|FlagSubscribers), e.Subscribers)
 	case len(e.Payout) > 0:
 		return protocol.AppendLegs(append(buffer, byte(e.Result)|FlagPayout), e.Payout)
+	case e.RecoveryTime != 0:
+		return codec.AppendInt64(append(buffer, byte(e.Result)|FlagRecoveryTime), e.RecoveryTime)
+	case e.Result.NamesFirstOperation():
+		return append(append(buffer, byte(e.Result)), e.FirstID[:]...)
 	}
 	return append(buffer, byte(e.Result))
 }
@@ -193,6 +202,13 @@ func (e *Executed) decodeInBlock(reader *codec.Reader, chain protocol.ChainID, m
 	case byte(protocol.ResultApplied) | FlagPayout:
 		e.Result, e.Payout = protocol.ResultApplied, protocol.ReadLegs(reader, &memory.legs)
 		isValid = len(e.Payout) > 0 && (kind == protocol.OperationCaptureHold || kind == protocol.OperationCloseChain)
+	case byte(protocol.ResultApplied) | FlagRecoveryTime:
+		e.Result, e.RecoveryTime = protocol.ResultApplied, protocol.Timestamp(reader.ReadInt64())
+		isValid = e.RecoveryTime != 0 && kind == protocol.OperationRecoverOwner
+	case byte(protocol.ResultRepeated), byte(protocol.ResultKeyConflict):
+		e.Result = protocol.Result(result)
+		reader.ReadFixed(e.FirstID[:])
+		isValid = e.Operation.Idempotency != nil
 	default:
 		e.Result = protocol.Result(result)
 	}

@@ -23,6 +23,13 @@ const (
 	ShortDigestBytes = 24
 	// WeakDigestBytes is that size in protocol versions 1 and 2.
 	WeakDigestBytes = 8
+	// KeyBudget bounds the idempotency keys of a partition at the start of a batch that adds one.
+	KeyBudget = 1 << 22
+	// ReservedKeys of KeyBudget are only for chains with fewer than MinKeyShare, so that a few chains cannot use all of it.
+	ReservedKeys = KeyBudget / 4
+	MinKeyShare  = 16
+	// MaxBatchKeyRemovals bounds the expired idempotency keys that one batch removes.
+	MaxBatchKeyRemovals = 1 << 14
 
 	// maxPeaks bounds the peaks of a frontier: one for each bit of its length.
 	maxPeaks = 64

@@ -66,6 +66,8 @@ type Outcome struct {
 	// ShortDigest and Result are set only for OutcomeExecuted.
 	ShortDigest [ShortDigestBytes]byte
 	Result      protocol.Result
+	// FirstID is that of the Executed.
+	FirstID protocol.OperationID
 }
 
 // CountDigestBytes returns the length of the known prefix of an operation's digest. An outcome that
@@ -89,6 +91,9 @@ func (o *Outcome) AppendTo(buffer []byte) []byte { return o.AppendValue(o.Outcom
 func (o *Outcome) AppendValue(buffer []byte) []byte {
 	if o.Kind == OutcomeExecuted {
 		buffer = append(append(buffer, byte(o.Result)), o.ShortDigest[:]...)
+		if o.Result.NamesFirstOperation() {
+			buffer = append(buffer, o.FirstID[:]...)
+		}
 	} else {
 		buffer = codec.AppendUvarint(buffer, o.Chain)
 	}
@@ -109,11 +114,15 @@ func (o *Outcome) Decode(reader *codec.Reader) {
 // DecodeValue reads a value written by AppendValue for the key that o has. It reuses the memory of o.Targets.
 func (o *Outcome) DecodeValue(reader *codec.Reader) {
 	o.Chain, o.Targets = o.Payer, o.Targets[:0]
+	o.FirstID = protocol.OperationID{}
 	if o.Kind == OutcomeExecuted {
 		if o.Result = protocol.Result(reader.ReadUint8()); !o.Result.IsValid() {
 			reader.Failf("outcome has the unknown result %d", o.Result)
 		}
 		reader.ReadFixed(o.ShortDigest[:])
+		if o.Result.NamesFirstOperation() {
+			reader.ReadFixed(o.FirstID[:])
+		}
 	} else {
 		o.Chain = protocol.ChainID(reader.ReadUvarint())
 		o.Result, o.ShortDigest = 0, [ShortDigestBytes]byte{}

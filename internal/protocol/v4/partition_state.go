@@ -20,8 +20,10 @@ type PartitionState struct {
 	Inbox merkle.Ref
 	// Refunds is the root of the partition's own unfinished record: its unacknowledged refunds for unopened chains.
 	Refunds merkle.Ref
-	// Outcomes is the log of Outcome entries. Keys is reserved for the log of idempotency keys.
-	Outcomes, Keys LogState
+	// Outcomes is the log of Outcome entries.
+	Outcomes LogState
+	// Keys is the root of the idempotency keys in use, a map with KeysLayout.
+	Keys merkle.Ref
 }
 
 // Peer is what the latest Ack of one partition has stated beside its prefix.

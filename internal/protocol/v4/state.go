@@ -1,6 +1,8 @@
 package v4
 
 import (
+	"fmt"
+
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
@@ -17,6 +19,13 @@ const (
 	// StatusClosed also refunds credits.
 	StatusClosed
 )
+
+func (s Status) String() string {
+	if s > StatusClosed {
+		return fmt.Sprintf("unknown(%d)", uint8(s))
+	}
+	return [...]string{"active", "frozen", "closed"}[s]
+}
 
 // HourlyUsage is a counter from which each new hour of certified time subtracts an hourly limit.
 type HourlyUsage struct {
@@ -117,16 +126,14 @@ var RecordsLayout = merkle.Layout{KeySize: merkle.HashSize, PageBytes: 32 << 10}
 type Extension struct {
 	Subscribers, ApprovedSubscribers []protocol.ChainID
 	Records                          merkle.Ref
-	// Holds is the root of the open holds, and Held is their total amount.
-	Holds merkle.Ref
-	Held  protocol.Amount
+	// Holds also has those that have expired since the chain's latest operation.
+	Holds Holds
 	// Quota holds the limits that the registrar has set.
 	Quota protocol.Quota
-	// KeyUsage meters the chain's idempotency keys.
-	KeyUsage HourlyUsage
 	// Epoch is the latest epoch that the admin chain has decided.
 	Epoch protocol.Epoch
 	// RecoveryTime, unless it is 0, is the batch time from which RecoveredOwner replaces the owner.
+	// State.Owner changes only with the chain's next operation.
 	RecoveryTime   protocol.Timestamp
 	RecoveredOwner protocol.PublicKey
 	// Policy is 0 for the default of the chain's kind.
@@ -135,8 +142,13 @@ type Extension struct {
 
 // IsZero reports whether e is that of an ordinary account.
 func (e *Extension) IsZero() bool {
-	return len(e.Subscribers)+len(e.ApprovedSubscribers) == 0 && e.Records.IsZero() && e.Holds.IsZero() && e.Held == 0 &&
-		e.Quota == protocol.Quota{} && e.KeyUsage == HourlyUsage{} && e.Epoch == 0 && e.RecoveryTime == 0 && e.Policy == 0
+	return len(e.Subscribers)+len(e.ApprovedSubscribers)+len(e.Holds) == 0 && e.Records.IsZero() &&
+		e.Quota == protocol.Quota{} && e.Epoch == 0 && e.RecoveryTime == 0 && e.Policy == 0
+}
+
+// IsRecoveryDue reports whether RecoveredOwner is the owner at batch time now.
+func (e *Extension) IsRecoveryDue(now protocol.Timestamp) bool {
+	return e.RecoveryTime != 0 && e.RecoveryTime <= now
 }
 
 // ComputeHash returns State.ExtensionHash.
@@ -150,8 +162,8 @@ func (e *Extension) ComputeHash() Hash {
 // AppendTo implements codec.Encoder.
 func (e *Extension) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendUvarints(codec.AppendUvarints(buffer, e.Subscribers), e.ApprovedSubscribers)
-	buffer = codec.AppendUvarint(e.Holds.AppendTo(e.Records.AppendTo(buffer)), e.Held)
-	buffer = codec.AppendUvarint(e.KeyUsage.appendTo(e.Quota.AppendTo(buffer)), e.Epoch)
+	buffer = e.Holds.appendTo(e.Records.AppendTo(buffer))
+	buffer = codec.AppendUvarint(e.Quota.AppendVersion4(buffer), e.Epoch)
 	buffer = codec.AppendInt64(append(buffer, byte(e.Policy)), e.RecoveryTime)
 	if e.RecoveryTime == 0 {
 		return buffer
@@ -165,10 +177,8 @@ func (e *Extension) Decode(reader *codec.Reader) {
 	*e = Extension{Subscribers: readChainSet(reader, protocol.MaxSubscribers, &arena)}
 	e.ApprovedSubscribers = readChainSet(reader, protocol.MaxSubscribers, &arena)
 	e.Records.Decode(reader)
-	e.Holds.Decode(reader)
-	e.Held = protocol.Amount(reader.ReadUvarint())
-	e.Quota = protocol.ReadQuota(reader)
-	e.KeyUsage = readHourlyUsage(reader)
+	e.Holds = readHolds(reader)
+	e.Quota = protocol.ReadVersion4Quota(reader)
 	e.Epoch = protocol.Epoch(reader.ReadUvarint())
 	if e.Policy = protocol.SubscriptionPolicy(reader.ReadUint8()); e.Policy > protocol.SubscriptionsApproved {
 		reader.Failf("unknown subscription policy %d", e.Policy)

@@ -170,7 +170,11 @@ func (p *Pool) ResolveBatch(header *protocol.Header, outcomes iter.Seq2[*engine.
 	}
 	verified, clientCount, clientDelay := p.listVerified(), 0, time.Duration(0)
 	var earliestTime time.Time
+	resolvedChains := map[protocol.ChainID]bool{}
 	for request, outcome := range outcomes {
+		if operation := request.Operation; operation.Kind.IsSignedByResolver() && p.chains[operation.Chain].count > 0 {
+			resolvedChains[operation.Chain] = true
+		}
 		executed := cmp.Or(p.verified[request.Digest], p.unverified[request.Digest])
 		switch {
 		case executed == nil:
@@ -191,7 +195,9 @@ func (p *Pool) ResolveBatch(header *protocol.Header, outcomes iter.Seq2[*engine.
 		p.servedTime = earliestTime
 	}
 	p.overload.recordBatch(now, clientCount, clientDelay/time.Duration(max(clientCount, 1)), p.count > p.blockedCount)
-	return len(verified) > 0 && verified[0].isFinished
+	hasServedOldest = len(verified) > 0 && verified[0].isFinished
+	p.finishLateResolvers(resolvedChains)
+	return hasServedOldest
 }
 
 // findCopy returns the entry, verified or not, with the digest and the signature of request, or nil.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/corvane-pay/cairn/internal/engine"
+	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
 // findResult decides request from the certified state if it can. Otherwise it
@@ -17,7 +18,7 @@ func (p *Pool) findResult(request *engine.Request) (sender engine.Sender, result
 	}
 	outcome, hasOutcome, err := sender.FindOutcome(operation.ID)
 	epoch := p.config.Verifier.LatestEpoch()
-	key, hasKey := sender.FindSigningKey(operation, epoch)
+	key, keyErr := sender.FindSigningKey(operation, epoch)
 	switch {
 	case err != nil:
 		err = fmt.Errorf("%w: chain %d: %w", engine.ErrChainRefused, operation.Chain, err)
@@ -33,12 +34,12 @@ func (p *Pool) findResult(request *engine.Request) (sender engine.Sender, result
 		err = fmt.Errorf("%w: the committee of epoch %d is already decided", ErrInvalidOperation, operation.Change.Record.Epoch)
 	case operation.Change != nil && operation.Change.Record.CheckDeadline(header.Timestamp) != nil:
 		err = fmt.Errorf("%w: %w", ErrInvalidOperation, operation.Change.Record.CheckDeadline(header.Timestamp))
-	case !hasKey:
-		err = fmt.Errorf("%w: chain %d is not open", engine.ErrUnknownChain, operation.Chain)
+	case operation.GetFirstVersion() > max(epoch.ProtocolVersion, protocol.Version1):
+		err = fmt.Errorf("%w: %w", ErrInvalidOperation, operation.CheckVersion(epoch.ProtocolVersion))
+	case keyErr != nil:
+		err = keyErr
 	case !request.Key.IsZero() && request.Key != key:
 		err = fmt.Errorf("%w: chain %d now requires key %s", ErrInvalidSignature, operation.Chain, key)
-	case operation.Kind.GetFirstVersion() > epoch.ProtocolVersion:
-		err = fmt.Errorf("%w: a %s operation needs protocol version %d", ErrInvalidOperation, operation.Kind, operation.Kind.GetFirstVersion())
 	default:
 		if err = sender.CheckQuota(operation, header); err != nil {
 			break
@@ -56,10 +57,23 @@ func (p *Pool) finishIfDecided(admitted *entry) bool {
 	if !isDecided {
 		return false
 	}
-	if err := result.Err; err != nil && !errors.Is(err, ErrExpired) && !errors.Is(err, ErrConflict) {
+	if err := result.Err; err != nil && !errors.Is(err, ErrExpired) && !errors.Is(err, ErrConflict) && !errors.Is(err, engine.ErrHoldNotOpen) {
 		result.Err = newInterruption(err)
 	}
 	result.Repeated = false
 	p.finishEntry(admitted, result)
 	return true
+}
+
+// finishLateResolvers answers the captures and voids of chains whose hold the latest batch has ended.
+// No leader can include them, and they would otherwise wait for a sweep.
+func (p *Pool) finishLateResolvers(chains map[protocol.ChainID]bool) {
+	if len(chains) == 0 {
+		return
+	}
+	for _, waiting := range p.queue {
+		if !waiting.isFinished && waiting.Operation.Kind.IsSignedByResolver() && chains[waiting.Operation.Chain] {
+			p.finishIfDecided(waiting)
+		}
+	}
 }

@@ -158,5 +158,11 @@ func (c *columnCoder) moveVersion4Operation() {
 	if result&v4.FlagPayout != 0 {
 		c.moveList(func(int) { c.moveLeg() })
 	}
+	if result&v4.FlagRecoveryTime != 0 {
+		c.moveValue(columnOther, func(reader *codec.Reader) { reader.ReadInt64() })
+	}
+	if protocol.Result(result).NamesFirstOperation() {
+		c.moveBytes(columnRandom, len(protocol.OperationID{}), nil)
+	}
 	c.credits = c.credits[:0] // The body has no outgoing messages.
 }

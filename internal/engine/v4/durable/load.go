@@ -56,7 +56,7 @@ type MapRoot struct {
 	Ref merkle.Ref
 }
 
-// NewLoader verifies record against certificate, and reads the pages of the inbox and of the refunds.
+// NewLoader verifies record against certificate, and reads the pages of the maps of ListPartitionMaps.
 // The error is that of partition.NewRestorer.
 func NewLoader(config partition.Config, certificate *protocol.Certificate, outline *manifest.Outline, record []byte) (*Loader, error) {
 	restorer, err := partition.NewRestorer(config, &certificate.Header, record)

@@ -19,6 +19,7 @@ import (
 const (
 	kindInbox chain.MapKind = chain.MapKindCount + iota
 	kindRefunds
+	kindKeys
 )
 
 // MapID names a map whose pages are stored. Records have the keys of versions 1 to 3, and so has their root page.
@@ -31,7 +32,13 @@ type MapID struct {
 var (
 	Inbox   = MapID{protocol.AdminChain, kindInbox}
 	Refunds = MapID{protocol.AdminChain, kindRefunds}
+	Keys    = MapID{protocol.AdminChain, kindKeys}
 )
+
+// ListPartitionMaps returns the roots in state of the maps that belong to no chain.
+func ListPartitionMaps(state *v4.PartitionState) []MapRoot {
+	return []MapRoot{{Inbox, state.Inbox}, {Refunds, state.Refunds}, {Keys, state.Keys}}
+}
 
 // RecordsOf returns the ID of the records of a chain.
 func RecordsOf(id protocol.ChainID) MapID { return MapID{id, chain.MapRecords} }
@@ -53,6 +60,8 @@ func (m MapID) Layout() merkle.Layout {
 		return inbox.Layout
 	case Refunds:
 		return stream.RefundLayout
+	case Keys:
+		return v4.KeysLayout
 	}
 	return v4.RecordsLayout
 }
@@ -64,6 +73,8 @@ func (m MapID) String() string {
 		return "the inbox"
 	case Refunds:
 		return "the refunds"
+	case Keys:
+		return "the idempotency keys"
 	}
 	return fmt.Sprintf("the records of chain %d", m.chain)
 }
@@ -77,7 +88,7 @@ func (m *MapID) AppendTo(buffer []byte) []byte {
 func (m *MapID) Decode(reader *codec.Reader) {
 	m.kind = chain.MapKind(reader.ReadUint8())
 	m.chain = protocol.ChainID(reader.ReadUvarint())
-	if m.kind != chain.MapRecords && *m != Inbox && *m != Refunds {
+	if m.kind != chain.MapRecords && *m != Inbox && *m != Refunds && *m != Keys {
 		reader.Failf("unknown map of kind %d and chain %d", m.kind, m.chain)
 	}
 }
@@ -113,6 +124,9 @@ func (s *Store) OpenInboxPages() merkle.PageSource { return s.OpenPages(Inbox) }
 
 // OpenRefundPages implements partition.Pages.
 func (s *Store) OpenRefundPages() merkle.PageSource { return s.OpenPages(Refunds) }
+
+// OpenKeyPages implements partition.Pages.
+func (s *Store) OpenKeyPages() merkle.PageSource { return s.OpenPages(Keys) }
 
 // MapChange is a new version of a map.
 type MapChange struct {

@@ -119,7 +119,7 @@ func (w *stateWalker) verifyState(network *protocol.Network, pivot *protocol.Hea
 	w.description.FirstSegment = record.State.Outcomes.ExpiredCount
 	w.unfinishedCount.Store(record.State.Refunds.Count)
 	var tasks []frameTask
-	for _, root := range []MapRoot{{Inbox, record.State.Inbox}, {Refunds, record.State.Refunds}} {
+	for _, root := range ListPartitionMaps(&record.State) {
 		tasks = append(tasks, func(readFrame frameReader) error { return w.verifyPages(readFrame, root) })
 	}
 	for index := range outline.Pieces {

@@ -138,7 +138,7 @@ func (r *restore) storeHeader(answer []byte, result *outcome) error {
 	if err != nil {
 		return err
 	}
-	r.planMaps(result, []durable.MapRoot{{ID: durable.Inbox, Ref: header.state.Inbox}, {ID: durable.Refunds, Ref: header.state.Refunds}})
+	r.planMaps(result, durable.ListPartitionMaps(&header.state))
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.header = header

@@ -6,16 +6,16 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
-// CheckAdmission returns the errors of DecideOperation that concern reserved fields, the partition count and the quota.
-// It reads no page and validates no key, so it is cheap enough to precede the check of the signature.
+// CheckAdmission returns the errors of DecideOperation that concern the partition count and the quota, for an operation
+// that has a signing key. It reads no page and validates no key, so it is cheap enough to precede the check of the signature.
 func (d *Draft) CheckAdmission(context *Context, operation *protocol.Operation) error {
-	if err := checkSupported(context, operation); err != nil {
+	if err := checkPartitionCount(context, operation); err != nil {
 		return fmt.Errorf("%w: %w", ErrNotExecutable, err)
 	}
-	result := protocol.ResultApplied // That of another kind does not change what is metered.
-	if operation.Kind == protocol.OperationTransfer {
-		result = d.evaluateOperation(context, operation)
+	decision := Decision{Result: protocol.ResultApplied}
+	if isMeteredOnlyIfDeclined(operation.Kind) {
+		d.evaluateOperation(context, operation, &decision)
 	}
-	_, err := d.meterUnpaidBytes(context, operation, result)
+	_, err := d.meterUnpaidBytes(context, operation, decision.Result)
 	return err
 }

@@ -3,6 +3,7 @@ package account
 import (
 	"slices"
 
+	"github.com/corvane-pay/cairn/internal/ledger/v4/idempotency"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
@@ -35,6 +36,10 @@ type Context struct {
 	Epoch     *protocol.EpochRecord
 	Timestamp protocol.Timestamp
 	Source    Source
+	Keys      *idempotency.Checker
+	// Certified, unless it is nil, is the current operation in its certified block. The rules then take from it what they
+	// otherwise read from Keys and from the fields of Epoch other than its number, because a replay has neither.
+	Certified *v4.Executed
 }
 
 // Draft is a working copy of one chain. A payment reads and writes only its row.
@@ -87,6 +92,19 @@ func (d *Draft) editDetails(source Source) *Details {
 		d.changed = new(d.copyDetails(source))
 	}
 	return d.changed
+}
+
+// StartOperations must precede the first operation of a block. It applies what the time has changed since the chain's
+// previous one: expired holds end, and a due recovery replaces the owner. So no timer exists, and an idle chain needs no block.
+func (d *Draft) StartOperations(context *Context) {
+	details := d.GetDetails(context.Source)
+	if open := details.Holds.SelectOpen(context.Timestamp); len(open) < len(details.Holds) {
+		d.editDetails(context.Source).Holds = open
+	}
+	if details.IsRecoveryDue(context.Timestamp) {
+		d.Owner = details.RecoveredOwner
+		d.editDetails(context.Source).clearRecovery()
+	}
 }
 
 // FinishInputs updates ExtensionHash after the last input of a block.

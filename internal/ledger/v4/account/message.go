@@ -18,6 +18,8 @@ var ErrForgedMessage = errors.New("message cannot be genuine")
 func (d *Draft) DecideMessage(context *Context, message *v4.Message) (v4.Action, []protocol.ChainID, error) {
 	isCredit := message.Kind == protocol.MessageCredit
 	switch {
+	case isCredit && d.Status == v4.StatusClosed:
+		return v4.ActionRefund, nil, nil
 	case isCredit && message.HasFinalRecipient && d.Kind == protocol.ChainRelay:
 		return v4.ActionForward, d.GetDetails(context.Source).Subscribers, nil
 	case isCredit && (message.HasFinalRecipient || !d.hasOwner()):

@@ -13,7 +13,7 @@ var ErrQuotaExceeded = fmt.Errorf("%w: quota exceeded", ErrNotExecutable)
 
 // meterUnpaidBytes returns the chain's usage after operation has executed with result.
 func (d *Draft) meterUnpaidBytes(context *Context, operation *protocol.Operation, result protocol.Result) (v4.HourlyUsage, error) {
-	if !isMetered(operation, result) {
+	if !isMetered(operation.Kind, result) {
 		return d.UnpaidBytes, nil
 	}
 	limit := d.GetDetails(context.Source).Quota.FillDefaults().UnpaidBytesPerHour
@@ -32,16 +32,17 @@ func (d *Draft) meterUnpaidBytes(context *Context, operation *protocol.Operation
 	return usage, nil
 }
 
-// isMetered reports whether the owner has signed operation and it moves no money.
-func isMetered(operation *protocol.Operation, result protocol.Result) bool {
-	switch operation.Kind {
-	case protocol.OperationOpenChain, protocol.OperationSetQuota, protocol.OperationChangeCommittee:
-		return false
-	case protocol.OperationTransfer:
+// isMetered reports whether an operation with result counts as unpaid. One that an authority of the network signs never does.
+func isMetered(kind protocol.OperationKind, result protocol.Result) bool {
+	if isMeteredOnlyIfDeclined(kind) {
 		return result != protocol.ResultApplied
-	default:
-		return true
 	}
+	return !kind.IsSignedByController() && !isSignedByRegistrar(kind) && kind != protocol.OperationChangeCommittee
+}
+
+// isMeteredOnlyIfDeclined reports the kinds that, if applied, move money or end what an earlier operation has begun.
+func isMeteredOnlyIfDeclined(kind protocol.OperationKind) bool {
+	return kind == protocol.OperationTransfer || kind.IsSignedByResolver() || kind == protocol.OperationCancelRecovery
 }
 
 // advanceUsage returns usage at time now, after each new hour has subtracted hourlyLimit.

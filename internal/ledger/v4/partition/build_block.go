@@ -38,7 +38,7 @@ func (b *blockBuilder) reset(parent *builder) {
 	b.executed = slices.Grow(b.executed[:0], len(parent.input.Operations))
 	b.totals = messageTotals{}
 	b.inbox.Reset(e.partition.inbox, e.header.Timestamp)
-	e.ids.reset(e.partition.outcomes)
+	e.startPass()
 }
 
 // isRefused reports whether backpressure or Input.StreamRoom refuses the messages that operation's own fields determine.
@@ -135,6 +135,7 @@ func (b *blockBuilder) addMessage(message *v4.Message) bool {
 // addOperations passes over each operation that cannot execute now.
 func (b *blockBuilder) addOperations(block *v4.Block, candidates []candidate) {
 	e, start := b.builder.execution, len(b.executed)
+	b.draft.StartOperations(b.context)
 	for _, current := range candidates {
 		if current.kind != candidateOperation || len(b.executed)-start == protocol.MaxBlockOperations {
 			continue
@@ -158,7 +159,7 @@ func (b *blockBuilder) addOperations(block *v4.Block, candidates []candidate) {
 }
 
 func (b *blockBuilder) addOperation(operation *protocol.Operation) {
-	b.executed = append(b.executed, v4.Executed{Operation: *operation, Result: b.decision.Result, Subscribers: b.decision.Subscribers})
+	b.executed = append(b.executed, b.decision.NewExecuted(operation))
 	b.outgoing = b.executed[len(b.executed)-1].AppendOutgoing(b.outgoing[:0], 0)
 	if b.builder.execution.backpressure.checkMessages(b.outgoing) != nil || !b.admitOutgoing() {
 		b.executed = b.executed[:len(b.executed)-1]

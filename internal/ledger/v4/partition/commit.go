@@ -48,6 +48,7 @@ func (p *Partition) Commit(e *Execution, header *protocol.Header, saver Saver) e
 	p.manifest.Commit(&e.manifest)
 	p.streams.Commit(&e.streams) // It invalidates e.records.
 	p.inbox.Commit(&e.inbox)
+	p.keys.Commit(&e.keys)
 	if segment := p.outcomes.Commit(&e.outcomes); segment != nil {
 		saver.SaveSegment(e.state.Outcomes.Segments.Length-1, segment)
 	}

@@ -81,9 +81,9 @@ type CongestionFilter struct {
 	outgoing   []v4.Message
 }
 
-// CheckOperation reports why the next batch of p, unless its acks change that, must not have operation
-// of a chain with subscribers. p must be the same in each call. The error wraps ErrCongested.
-func (f *CongestionFilter) CheckOperation(p *Partition, operation *protocol.Operation, subscribers []protocol.ChainID) error {
+// CheckOperation reports why the next batch of p, unless its acks change that, must not have operation, which
+// pays payout, of a chain with subscribers. p must be the same in each call. The error wraps ErrCongested.
+func (f *CongestionFilter) CheckOperation(p *Partition, operation *protocol.Operation, subscribers []protocol.ChainID, payout []protocol.Leg) error {
 	if f.nextHeight != p.header.Height+1 {
 		f.nextHeight = p.header.Height + 1
 		f.backpressure.reset(&p.config.Network.Parameters, p.state.Peers, p.streams)
@@ -91,7 +91,7 @@ func (f *CongestionFilter) CheckOperation(p *Partition, operation *protocol.Oper
 	if !f.backpressure.hasLimits {
 		return nil
 	}
-	applied := v4.Executed{Operation: *operation, Result: protocol.ResultApplied, Subscribers: subscribers}
+	applied := v4.Executed{Operation: *operation, Result: protocol.ResultApplied, Subscribers: subscribers, Payout: payout}
 	f.outgoing = applied.AppendOutgoing(f.outgoing[:0], 0)
 	return f.backpressure.checkMessages(f.outgoing)
 }

@@ -1,5 +1,5 @@
 // Package partition executes the batches of one partition in protocol version 4. It joins the
-// rows, the manifest, the streams, the inbox and the outcome log. docs/internals/version-4.md has the rules.
+// rows, the manifest, the streams, the inbox, the outcome log and the idempotency keys. docs/internals/version-4.md has the rules.
 //
 // A leader calls Build, and every other node Execute. Both write only to a reusable Execution,
 // so a proposal that loses needs no rollback. Only Commit changes a Partition. A Restorer

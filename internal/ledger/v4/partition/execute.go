@@ -18,7 +18,7 @@ type Proposal struct {
 	Batch  *v4.Batch
 	// Epoch is the record of the epoch that certifies the batch.
 	Epoch *protocol.EpochRecord
-	// IsCertified skips the payments root, on which no state depends.
+	// IsCertified skips the payments root, on which no state depends, and the checks that need the keys or the recovery delay of Epoch.
 	IsCertified bool
 }
 
@@ -41,6 +41,7 @@ func (e *Execution) executeProposal(p *Partition, proposal *Proposal) error {
 	if err := e.startBatch(p, proposal.Header, proposal.Epoch, proposal.Batch.Acks); err != nil {
 		return err
 	}
+	e.verifier.isCertified = proposal.IsCertified
 	if err := e.executeBody(); err != nil {
 		return err
 	}
@@ -72,7 +73,9 @@ func (e *Execution) startBatch(p *Partition, header *protocol.Header, epoch *pro
 	e.inbox.Reset(p.inbox, header.Timestamp)
 	e.outcomes.Start(p.outcomes, v4.SegmentHeader{Height: header.Height, Timestamp: header.Timestamp},
 		v4.ComputeCoveredFrom(&network.Parameters, header.Timestamp))
-	e.verifier.context = account.Context{Network: network, Epoch: epoch, Timestamp: header.Timestamp, Source: &p.chains}
+	e.keys.Start(p.keys, header.Timestamp)
+	e.verifier.context = account.Context{Network: network, Epoch: epoch, Timestamp: header.Timestamp, Source: &p.chains, Keys: &e.keyChecker}
+	e.verifier.isCertified = false
 	if err := e.applyAcks(acks); err != nil {
 		return err
 	}
@@ -158,10 +161,16 @@ func (e *Execution) computeDigests() {
 	e.scratch.digests = digests.Finish()
 }
 
+// startPass forgets the operations of an earlier pass over the blocks of the batch.
+func (e *Execution) startPass() {
+	e.ids.reset(e.partition.outcomes)
+	e.keyChecker.Reset(e.partition.keys, e.header.Timestamp)
+}
+
 // executeBlocks executes each available chain, and sets e.changes.
 func (e *Execution) executeBlocks() error {
 	chains, digests := &e.partition.chains, e.scratch.digests
-	e.ids.reset(e.partition.outcomes)
+	e.startPass()
 	e.changes = resizeSlice(e.changes, len(e.Batch.Blocks))
 	for index := range e.changes {
 		block, c := &e.Batch.Blocks[index], &e.changes[index]
@@ -229,6 +238,7 @@ func (e *Execution) matchStateHashes() error {
 func (e *Execution) sendMessages() error {
 	sender, digests := &e.sender, e.scratch.digests
 	sender.streams, sender.outcomes = &e.streams, &e.outcomes
+	sender.keys = &e.keys
 	sender.backpressure, sender.totals = &e.backpressure, messageTotals{}
 	e.records = e.records[:0]
 	for index := range e.Batch.Blocks {
@@ -287,7 +297,7 @@ func (e *Execution) computeRoots() error {
 	}
 	streamStates, refundsRoot := e.streams.Finish()
 	e.state.Inbox, e.state.Refunds = inboxRoot, refundsRoot
-	e.state.Outcomes = e.outcomes.Finish()
+	e.state.Outcomes, e.state.Keys = e.outcomes.Finish(), e.keys.Finish()
 	e.state.Publishers = e.backpressure.updatePublishers(p.state.Publishers, body)
 	e.congestion = newCongestion(congested, e.state.Publishers)
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/account"
+	"github.com/corvane-pay/cairn/internal/ledger/v4/idempotency"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/inbox"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/manifest"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/outcomes"
@@ -52,11 +53,13 @@ type Execution struct {
 	streams    stream.Update
 	inbox      inbox.Update
 	outcomes   outcomes.Update
+	keys       idempotency.Update
 	manifest   manifest.Update
 
 	backpressure backpressure
 	verifier     inputVerifier
 	ids          executedIDs
+	keyChecker   idempotency.Checker
 	arrivals     arrivalMatcher
 	sender       messageSender
 	builder      builder

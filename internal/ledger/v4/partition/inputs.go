@@ -17,6 +17,8 @@ type inputVerifier struct {
 	// keys holds the key that must have signed each operation of the latest block.
 	keys     []protocol.PublicKey
 	decision account.Decision
+	// isCertified makes the rules use account.Context.Certified.
+	isCertified bool
 }
 
 // verifyInputs applies the inputs of block to draft. ids is nil in a replay, which finds a certified block's own
@@ -35,6 +37,9 @@ func (v *inputVerifier) verifyInputs(draft *account.Draft, block *v4.Block, ids 
 		draft.ApplyMessage(&v.context, consumed)
 	}
 	v.keys = v.keys[:0]
+	if len(block.Operations) > 0 {
+		draft.StartOperations(&v.context)
+	}
 	for index := range block.Operations {
 		if ids != nil && ids.hasExecuted(draft, block.Operations[:index], block.Operations[index].Operation.ID) {
 			return newBatchError("operation %s has already executed", block.Operations[index].Operation.ID)
@@ -52,18 +57,25 @@ func (v *inputVerifier) verifyInputs(draft *account.Draft, block *v4.Block, ids 
 
 func (v *inputVerifier) verifyOperation(draft *account.Draft, executed *v4.Executed) error {
 	decision := &v.decision
+	if v.isCertified {
+		v.context.Certified = executed
+	}
 	if err := draft.DecideOperation(&v.context, &executed.Operation, decision); errors.Is(err, account.ErrNotExecutable) {
 		return newBatchError("%w", err)
 	} else if err != nil {
 		return err
 	}
-	if executed.Result != decision.Result || !slices.Equal(executed.Subscribers, decision.Subscribers) || len(executed.Payout) > 0 {
-		return newBatchError("it has result %s, subscribers %v and %d payout legs, expected %s, %v and none",
-			executed.Result, executed.Subscribers, len(executed.Payout), decision.Result, decision.Subscribers)
+	if !decision.Matches(executed) {
+		return newBatchError("it has %s, expected %s", describeEffect(*executed), describeEffect(decision.NewExecuted(&executed.Operation)))
 	}
 	draft.ApplyOperation(&v.context, &executed.Operation, decision)
 	v.keys = append(v.keys, decision.Key)
 	return nil
+}
+
+func describeEffect(executed v4.Executed) string {
+	return fmt.Sprintf("result %s (subscribers %v, payout %v, recovery time %d, first ID %s)",
+		executed.Result, executed.Subscribers, executed.Payout, executed.RecoveryTime, executed.FirstID)
 }
 
 // checkParent reports a block that does not follow row.

@@ -44,6 +44,7 @@ func (s *memoryStore) clone() *memoryStore {
 func (s *memoryStore) OpenRecordPages(protocol.ChainID) merkle.PageSource { return s }
 func (s *memoryStore) OpenInboxPages() merkle.PageSource                  { return s }
 func (s *memoryStore) OpenRefundPages() merkle.PageSource                 { return s }
+func (s *memoryStore) OpenKeyPages() merkle.PageSource                    { return s }
 
 func (s *memoryStore) ReadPage(ref merkle.Ref) ([]byte, error) {
 	if page, found := s.pages[ref.Hash]; found && !s.isBroken {

@@ -3,6 +3,7 @@ package partition
 import (
 	"errors"
 
+	"github.com/corvane-pay/cairn/internal/ledger/v4/idempotency"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/inbox"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/manifest"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/outcomes"
@@ -28,6 +29,7 @@ type Pages interface {
 	OpenRecordPages(chain protocol.ChainID) merkle.PageSource
 	OpenInboxPages() merkle.PageSource
 	OpenRefundPages() merkle.PageSource
+	OpenKeyPages() merkle.PageSource
 }
 
 // Config names a partition and its store.
@@ -50,6 +52,7 @@ type Partition struct {
 	streams  *stream.Set
 	inbox    *inbox.Inbox
 	outcomes *outcomes.Log
+	keys     *idempotency.Table
 	schedule checkpointSchedule
 }
 
@@ -73,6 +76,9 @@ func (p *Partition) Inbox() *inbox.Inbox { return p.inbox }
 
 // Outcomes returns the outcome log, for saves. The caller must not commit to it.
 func (p *Partition) Outcomes() *outcomes.Log { return p.outcomes }
+
+// Keys returns the idempotency keys, for admission and saves. The caller must not commit to them.
+func (p *Partition) Keys() *idempotency.Table { return p.keys }
 
 // DisableChain makes chain unavailable because of cause, unless it is already. The node then answers nothing
 // about it, excludes it from votes, and builds no block for it, until a Repair.

@@ -9,7 +9,7 @@ import (
 )
 
 // blockReplayer executes certified blocks on chains alone. The streams, the inbox and the outcome log already
-// have their effects, so it checks neither the order of messages nor repeated IDs.
+// have their effects, so it checks neither the order of messages, nor repeated IDs, nor idempotency keys.
 type blockReplayer struct {
 	verifier inputVerifier
 	batch    *v4.Batch
@@ -19,6 +19,7 @@ type blockReplayer struct {
 // startBatch needs the record of the header's epoch, of which only the number matters.
 func (r *blockReplayer) startBatch(network *protocol.Network, source account.Source, proposal *Proposal) error {
 	r.verifier.context = account.Context{Network: network, Epoch: proposal.Epoch, Timestamp: proposal.Header.Timestamp, Source: source}
+	r.verifier.isCertified = true
 	r.batch, r.height = proposal.Batch, proposal.Header.Height
 	return proposal.Batch.CheckHeader(proposal.Header)
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/corvane-pay/cairn/internal/ledger/v4/account"
+	"github.com/corvane-pay/cairn/internal/ledger/v4/idempotency"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/inbox"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/manifest"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/outcomes"
@@ -57,8 +58,8 @@ type replayScratch struct {
 	stateHashes []v4.Hash
 }
 
-// NewRestorer verifies the result of AppendSavepointRecord against a certified pivot, and reads the pages of the inbox
-// and of the partition's refunds. The error wraps ErrInvalidSnapshot, or is that of a page.
+// NewRestorer verifies the result of AppendSavepointRecord against a certified pivot, and reads the pages of the inbox,
+// of the partition's refunds and of the idempotency keys. The error wraps ErrInvalidSnapshot, or is that of a page.
 func NewRestorer(config Config, pivot *protocol.Header, record []byte) (*Restorer, error) {
 	p := &Partition{config: config, header: *pivot, chains: newChainSet(config.Pages)}
 	p.schedule = checkpointSchedule{interval: config.Network.CheckpointInterval, older: getPosition(pivot), newer: getPosition(pivot)}
@@ -111,6 +112,9 @@ func (r *Restorer) openRecord(record []byte) error {
 		return err
 	}
 	if p.inbox, err = inbox.Open(parameters, p.state.Inbox, p.config.Pages.OpenInboxPages()); err != nil {
+		return err
+	}
+	if p.keys, err = idempotency.Open(p.state.Keys, p.config.Pages.OpenKeyPages()); err != nil {
 		return err
 	}
 	p.congestion = newCongestion(p.inbox.ListCongested(), p.state.Publishers)

@@ -3,6 +3,7 @@ package partition
 import (
 	"slices"
 
+	"github.com/corvane-pay/cairn/internal/ledger/v4/idempotency"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/outcomes"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/stream"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -21,10 +22,11 @@ func (t messageTotals) addMessages(messages []v4.Message) (_ messageTotals, isWi
 	return t, t.count <= v4.MaxBatchMessages && t.dataBytes <= v4.MaxBatchDataBytes
 }
 
-// messageSender appends what blocks send to the streams, and their outcomes to the log. It reads no chain.
+// messageSender appends what blocks send to the streams, their outcomes to the log, and their idempotency keys to the table. It reads no chain.
 type messageSender struct {
 	streams      *stream.Update
 	outcomes     *outcomes.Update
+	keys         *idempotency.Update
 	backpressure *backpressure
 	totals       messageTotals
 
@@ -60,6 +62,10 @@ func (s *messageSender) sendBlock(block *v4.Block, digests []v4.Hash) (messageCo
 		}
 		s.startOutcome(newOperationKey(block.Chain, executed.Operation.ID), block)
 		s.outcome.Result, s.outcome.ShortDigest = executed.Result, [v4.ShortDigestBytes]byte(digests[index][:])
+		s.outcome.FirstID = executed.FirstID
+		if executed.Operation.Idempotency != nil && executed.Result == protocol.ResultApplied {
+			s.keys.AddKey(&executed.Operation)
+		}
 		if err := s.sendMessages(len(s.messages)); err != nil {
 			return 0, err
 		}
