@@ -83,6 +83,17 @@ linters:
               desc: version 4's libraries do no I/O
             - pkg: net
               desc: version 4's libraries do no I/O
+        conversion:
+          files: ["**/internal/ledger/convert/*.go", "!$test"]
+          list-mode: lax
+          allow:
+            - github.com/corvane-pay/cairn/internal/protocol
+            - github.com/corvane-pay/cairn/internal/ledger/chain$
+            - github.com/corvane-pay/cairn/internal/ledger/v4/
+          deny:
+            - *other-packages
+            - pkg: os
+              desc: the conversion is a pure function
         savepoints:
           files: ["**/internal/storage/savepoint/*.go", "!$test"]
           list-mode: lax
@@ -344,6 +355,7 @@ linters:
             - "!**/internal/{async,cpucache,hostdial,lab/cputime,multihash,node/clock,node/eventloop,node/hugepage,protocol/codec,ring,version}/*.go"
             - "!**/internal/{engine,protocol,protocol/accumulator,protocol/formats,protocol/merkle,protocol/protocoltest,protocol/v4,recovery,replica/timing}/*.go"
             - "!**/internal/ledger/v4/**/*.go"
+            - "!**/internal/ledger/convert/*.go"
             - "!**/internal/storage/savepoint/*.go"
             - "!**/internal/{ledger/chain,replica/consensus}/*.go"
             - "!**/internal/{clientlib/apitls,lab/fault,lab/loadhistory,node/access,node/admin,node/budget,node/config,node/health,node/resources,node/trace,ops/netdir,ops/table}/*.go"

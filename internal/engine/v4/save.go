@@ -90,6 +90,9 @@ func newSaver(state *chainState, loaded *durable.State) *saver {
 		s.omitted[missing.Chain] = true
 	}
 	s.missing = maps.Clone(s.omitted)
+	for index, segment := range loaded.UnsavedSegments {
+		s.SaveSegment(uint64(index), segment)
+	}
 	return s
 }
 

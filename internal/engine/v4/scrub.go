@@ -32,6 +32,9 @@ type scrubber struct {
 // ScrubChains implements engine.Saver. It takes the latest savepoint for each piece, so that it keeps no old files.
 // It returns the damage that it cannot repair.
 func (x *Executor) ScrubChains(waitForRead func(byteCount int) error) error {
+	if x.store.IsConversionPending() {
+		return nil
+	}
 	s := &scrubber{state: x.chainState, saver: x.saver, waitForRead: waitForRead}
 	for first, isDone := protocol.ChainID(0), false; !isDone; {
 		err := s.useLatest(func(lease *savepoint.Lease) error {

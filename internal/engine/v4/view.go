@@ -16,6 +16,9 @@ import (
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
+// errUncertified is what a chain answers between the conversion and the next batch, because no certificate proves it.
+var errUncertified = errors.New("the partition awaits its first batch of protocol version 4")
+
 // accountVersion is the part of a chain's version that engine.Account needs. Any goroutine may use it.
 type accountVersion struct {
 	state   *chainState
@@ -154,6 +157,9 @@ type reader struct {
 // loadVersion needs the loop or the mutex. Its result is nil unless the error is nil or wraps engine.ErrUnknownChain.
 func (r *reader) loadVersion(id protocol.ChainID, needsProof bool) (*chainVersion, error) {
 	state := r.state
+	if !state.certificate.Header.HasVersion(protocol.Version4) {
+		return nil, engine.UnavailableChain{Chain: id, State: engine.StateRestoring, Cause: errUncertified}.BuildError()
+	}
 	row, details, err := state.readChain(id)
 	if err != nil && !errors.Is(err, engine.ErrUnknownChain) {
 		return nil, err

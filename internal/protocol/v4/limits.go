@@ -30,6 +30,8 @@ const (
 	MinKeyShare  = 16
 	// MaxBatchKeyRemovals bounds the expired idempotency keys that one batch removes.
 	MaxBatchKeyRemovals = 1 << 14
+	// ConvertedSegmentOutcomes bounds a segment with outcomes from before version 4.
+	ConvertedSegmentOutcomes = 4096
 
 	// maxPeaks bounds the peaks of a frontier: one for each bit of its length.
 	maxPeaks = 64

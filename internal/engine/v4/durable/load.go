@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/corvane-pay/cairn/internal/engine"
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/manifest"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/outcomes"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/partition"
@@ -35,6 +36,8 @@ type State struct {
 	Unsaved []savepoint.Unsaved
 	// RecordRoots has the stored root of each chain that has records, which is MapChange.Previous.
 	RecordRoots map[protocol.ChainID]merkle.Ref
+	// UnsavedSegments is the outcome log of a converted state, which the next save must store.
+	UnsavedSegments [][]byte
 }
 
 // Loader builds a State from pieces, which come from the disk or from peers. It is safe for concurrent use.
@@ -118,22 +121,26 @@ func (l *Loader) Finish(incomplete []protocol.ChainID) (*State, error) {
 	return new(l.state), nil
 }
 
-// LoadLatest verifies and loads the latest savepoint, which must exist. config.Pages is normally s. runParallel is
-// that of an event loop. Damage that is not limited to single chains gives an error that wraps engine.ErrCorruptSavepoint.
+// LoadLatest verifies and loads the latest savepoint, which must exist. It converts one of version 3. config.Pages is normally s. runParallel is
+// that of an event loop. Damage that it cannot limit to single chains gives an error that wraps engine.ErrCorruptSavepoint.
 func (s *Store) LoadLatest(config partition.Config, runParallel func(count int, work func(index int))) (*State, error) {
 	savepoints := s.Pages.ListSavepoints()
-	certificate := savepoints[len(savepoints)-1].Certificate
-	state, err := s.loadSavepoint(config, certificate, runParallel)
+	latest, load := savepoints[len(savepoints)-1], s.loadSavepoint
+	if isConvertible(&latest.Certificate.Header) {
+		load = s.convertSavepoint
+	}
+	state, err := load(config, latest, runParallel)
 	if err == nil {
 		return state, nil
 	}
-	return nil, s.ClassifyError(fmt.Errorf("load the savepoint at batch %d of partition %d: %w", certificate.Header.Height, config.Partition, err))
+	return nil, s.ClassifyError(fmt.Errorf("load the savepoint at batch %d of partition %d: %w", latest.Height(), config.Partition, err))
 }
 
 // ClassifyError adds engine.ErrCorruptSavepoint to an error that shows damaged data in a store that still works. It does not block.
 func (s *Store) ClassifyError(err error) error {
 	for _, damage := range []error{
 		storage.ErrCorrupt, storage.ErrNotFound, merkle.ErrInvalidPage, partition.ErrInvalidSnapshot, outcomes.ErrInvalidData,
+		chain.ErrInvalidSnapshot,
 	} {
 		if errors.Is(err, damage) && s.Pages.Err() == nil {
 			return fmt.Errorf("%w: %w", engine.ErrCorruptSavepoint, err)
@@ -142,12 +149,20 @@ func (s *Store) ClassifyError(err error) error {
 	return err
 }
 
-func (s *Store) loadSavepoint(config partition.Config, certificate *protocol.Certificate, runParallel func(int, func(int))) (*State, error) {
-	lease := s.AcquireLease(&certificate.Header)
+func (s *Store) loadSavepoint(config partition.Config, stored *storage.Savepoint, runParallel func(int, func(int))) (*State, error) {
+	lease := s.AcquireLease(&stored.Certificate.Header)
 	if lease == nil {
 		return nil, errors.Join(fmt.Errorf("its files are %w", storage.ErrNotFound), errors.Join(s.Rows.ListDamage()...))
 	}
 	defer lease.Release()
+	readSegments := func(piece outcomes.Piece) ([][]byte, error) { return ReadOutcomePiece(lease, piece) }
+	return loadLease(config, stored.Certificate, lease, readSegments, runParallel)
+}
+
+func loadLease(
+	config partition.Config, certificate *protocol.Certificate, lease *savepoint.Lease,
+	readSegments func(outcomes.Piece) ([][]byte, error), runParallel func(int, func(int)),
+) (*State, error) {
 	loader, err := NewLoader(config, certificate, lease.Outline, lease.Record)
 	if err != nil {
 		return nil, err
@@ -159,7 +174,7 @@ func (s *Store) loadSavepoint(config partition.Config, certificate *protocol.Cer
 			errs[index] = lease.LoadPiece(loader.Chains, index)
 			return
 		}
-		segments, err := ReadOutcomePiece(lease, loader.OutcomePieces[index-chainPieceCount])
+		segments, err := readSegments(loader.OutcomePieces[index-chainPieceCount])
 		if err == nil {
 			err = loader.Outcomes.AddPiece(index-chainPieceCount, segments)
 		}

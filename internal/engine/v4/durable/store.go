@@ -2,12 +2,13 @@
 // record that commits a savepoint are in the checkpoint store, and its chains and outcomes in savepoint files.
 //
 // Methods block unless they say otherwise, and are safe for concurrent use.
-// The package may import engine, genesis, the packages of ledger/v4, and those below them.
+// The package may import engine, convert, genesis, the packages of ledger/v4, and those below them.
 package durable
 
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/corvane-pay/cairn/internal/lab/fault"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/partition"
@@ -21,6 +22,8 @@ import (
 type Store struct {
 	Pages *storage.PartitionStore
 	Rows  *savepoint.Store
+	// isEarlierStateDeleted reports that Pages has no state of versions 1 to 3.
+	isEarlierStateDeleted atomic.Bool
 }
 
 // Open returns the store of the partition of pages. Only one of its results may be written to at a time.
@@ -54,9 +57,12 @@ func (s *Store) AcquireLease(header *protocol.Header) *savepoint.Lease {
 	return lease
 }
 
-// ReadStoredSnapshot is savepoint.Lease.ReadStoredSnapshot for the savepoint at header.
+// ReadStoredSnapshot is savepoint.Lease.ReadStoredSnapshot for the savepoint at header, or for its conversion.
 func (s *Store) ReadStoredSnapshot(header *protocol.Header, chain protocol.ChainID) (*v4.Snapshot, error) {
 	lease := s.AcquireLease(header)
+	if isConvertible(header) {
+		lease = s.Rows.AcquireLease(header.Height)
+	}
 	if lease == nil {
 		return nil, fmt.Errorf("read the snapshot of chain %d: the savepoint at batch %d is gone", chain, header.Height)
 	}
@@ -121,6 +127,9 @@ func (s *Store) buildCommitRecord(certificate *protocol.Certificate) *storage.Sa
 // pages and files that only they need.
 func (s *Store) CollectGarbage(height protocol.BatchHeight) error {
 	if err := s.Pages.CollectGarbage(height); err != nil {
+		return err
+	}
+	if err := s.deleteEarlierState(); err != nil {
 		return err
 	}
 	return s.Rows.Prune(height)

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/corvane-pay/cairn/internal/multihash"
+	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/accumulator"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
@@ -46,6 +47,20 @@ func (l *Log) AppendOutline(buffer []byte) []byte {
 		buffer = codec.AppendArrays(buffer, cover)
 	}
 	return buffer
+}
+
+// DescribeSegments returns a log that consists of segments, and supports only GetState and AppendOutline.
+func DescribeSegments(segments [][]byte, coveredFrom protocol.Timestamp) *Log {
+	log, leaves := NewLog(), make([]v4.Hash, len(segments))
+	log.state.CoveredFrom = coveredFrom
+	multihash.ComputeDigests(leaves, segments)
+	log.tree.AppendLeaves(leaves)
+	for _, data := range segments {
+		log.state.Segments.Bytes += uint64(len(data))
+	}
+	frontier := log.tree.GetFrontier(uint64(len(segments)))
+	log.state.Segments.Length, log.state.Segments.Root = frontier.Length(), frontier.ComputeRoot()
+	return log
 }
 
 // Loader builds a Log from its pieces, in any order. It is safe for concurrent use.

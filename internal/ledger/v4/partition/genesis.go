@@ -14,8 +14,15 @@ import (
 // DescribeGenesis returns the roots and the savepoint record of a partition that has no message yet.
 // log is empty, except in a test network with a past.
 func DescribeGenesis(parameters *protocol.Parameters, id protocol.PartitionID, log *outcomes.Log) (protocol.StateRoots, []byte) {
+	return DescribeConverted(parameters, id, log, 0)
+}
+
+// DescribeConverted is DescribeGenesis for a partition whose last batch of version 3 has the timestamp convertedAt.
+func DescribeConverted(
+	parameters *protocol.Parameters, id protocol.PartitionID, log *outcomes.Log, convertedAt protocol.Timestamp,
+) (protocol.StateRoots, []byte) {
 	p := &Partition{streams: stream.NewSet(parameters, id), outcomes: log}
-	p.state = v4.PartitionState{Peers: make([]v4.Peer, parameters.PartitionCount), Outcomes: log.GetState()}
+	p.state = v4.PartitionState{Peers: make([]v4.Peer, parameters.PartitionCount), ConvertedAt: convertedAt, Outcomes: log.GetState()}
 	return protocol.StateRoots{Streams: v4.ComputeStreamsRoot(p.streams.States()), State: p.state.ComputeHash()}, p.AppendSavepointRecord(nil)
 }
 

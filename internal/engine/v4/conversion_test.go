@@ -1,0 +1,281 @@
+package v4
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/engine"
+	v3 "github.com/corvane-pay/cairn/internal/engine/v3"
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/ledger/convert"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/merkle"
+	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
+	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
+	"github.com/corvane-pay/cairn/internal/storage"
+)
+
+func runSeeds(t *testing.T, seedCount uint64, test func(t *testing.T, seed uint64)) {
+	for seed := range seedCount {
+		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) { test(t, seed) })
+	}
+}
+
+// requireSameChains compares every chain with its version before the conversion.
+func (c *convertedPartition) requireSameChains() {
+	t, chains := c.t, c.before.chains
+	require.EqualValues(t, len(chains), c.Status().ChainCount)
+	var supply protocol.Amount
+	for _, expected := range chains {
+		actual, err := c.ReadChain(expected.ID())
+		require.NoError(t, err)
+		state := expected.State()
+		require.Equal(t, fmt.Sprintf("%+v", state.Describe()), fmt.Sprintf("%+v", actual.State()), "chain %d", expected.ID())
+		require.Equal(t, expected.Height(), actual.Height())
+		require.Equal(t, expected.BatchHeight(), actual.BatchHeight())
+		if expected.Height() > 0 {
+			require.Equal(t, expected.BlockHash(), actual.BlockHash())
+		}
+		amount, hour := state.Controls.GetUnpaidBytes()
+		require.Equal(t, v4.HourlyUsage{Amount: amount, Hour: hour}, actual.(*chainVersion).draft.UnpaidBytes)
+		expectedRecords, actualRecords := map[string]string{}, map[string]string{}
+		require.NoError(t, expected.IterateRecords(merkle.Hash{}, collectRecords(expectedRecords)))
+		require.NoError(t, actual.IterateRecords(nil, collectRecords(actualRecords)))
+		require.Equal(t, expectedRecords, actualRecords)
+		supply += actual.State().Balance
+	}
+	require.Equal(t, c.before.committee.Genesis.Supply, supply)
+}
+
+func collectRecords(records map[string]string) func(name, value []byte) bool {
+	return func(name, value []byte) bool {
+		records[string(name)] = string(value)
+		return true
+	}
+}
+
+func TestConversionKeepsEveryChain(t *testing.T) {
+	runSeeds(t, 20, func(t *testing.T, seed uint64) {
+		before := newDrainedPartition(t, seed, false)
+		after := before.mustOpenVersion4(before.store)
+		_, err := after.ReadChain(0)
+		require.ErrorIs(t, err, engine.ErrChainRestoring, "no certificate proves the converted state")
+		after.commitBatch(nil, 0)
+		after.requireSameChains()
+	})
+}
+
+// Every executed operation is offered again in each batch, until all outcomes have expired.
+func TestConvertedOutcomesPreventReplaysAndWrongAnswers(t *testing.T) {
+	var weakCount, droppedCount int
+	runSeeds(t, 20, func(t *testing.T, seed uint64) {
+		before := newDrainedPartition(t, seed, false)
+		after, parameters := before.mustOpenVersion4(before.store), before.committee.Network
+		for delay := time.Duration(0); after.last.Timestamp < before.last.Header.Timestamp.Add(7*time.Minute); delay = 7 * time.Second {
+			var requests []engine.Request
+			for _, executed := range before.executed {
+				requests = append(requests, before.newRequest(executed.Operation))
+			}
+			for _, block := range after.commitBatch(requests, delay).Blocks {
+				require.Empty(t, block.Operations)
+			}
+			for _, executed := range before.executed {
+				id := executed.Operation.ID
+				sender, err := after.ReadSender(executed.Operation.Chain)
+				require.NoError(t, err)
+				outcome, found, err := sender.FindOutcome(id)
+				require.NoError(t, err)
+				if !found {
+					require.True(t, sender.IsOutcomeDropped(id), "an executed operation would be reported as expired")
+					isRetained := min(id.Timestamp(), before.last.Header.Timestamp) >= after.last.Timestamp.Add(-parameters.OutcomeRetention)
+					require.False(t, isRetained, "an outcome was dropped within its retention")
+					droppedCount++
+					continue
+				}
+				require.Equal(t, executed.outcome, outcome)
+				if outcome.HasWeakDigest {
+					weakCount++
+				}
+			}
+		}
+		require.Equal(t, after.partition.State().Outcomes.Segments.Length, after.partition.State().Outcomes.ExpiredCount)
+	})
+	require.Positive(t, weakCount)
+	require.Positive(t, droppedCount)
+}
+
+// An operation that has waited during the drain has an ID below those that its chain has executed.
+func TestEveryValidIDExecutesAfterTheConversion(t *testing.T) {
+	runSeeds(t, 10, func(t *testing.T, seed uint64) {
+		before := newDrainedPartition(t, seed, false)
+		after := before.mustOpenVersion4(before.store)
+		var requests []engine.Request
+		for id := range protocol.ChainID(genesisChainCount) {
+			for _, offset := range []time.Duration{-before.committee.Network.OperationTTL, before.drawOffset()} {
+				operation := &protocol.Operation{Chain: id, ID: before.drawID(offset), Kind: protocol.OperationPublish}
+				sender, err := after.ReadSender(id)
+				require.NoError(t, err)
+				require.False(t, sender.IsOutcomeDropped(operation.ID))
+				requests = append(requests, before.newRequest(operation))
+			}
+		}
+		executedCount := 0
+		for _, block := range after.commitBatch(requests, 0).Blocks {
+			executedCount += len(block.Operations)
+		}
+		require.Equal(t, len(requests), executedCount)
+	})
+}
+
+func TestConversionDoesNotDependOnTheHistoryOfTheStore(t *testing.T) {
+	runSeeds(t, 10, func(t *testing.T, seed uint64) {
+		first, second := newDrainedPartition(t, seed, false), newDrainedPartition(t, seed, true)
+		var frames [][]byte
+		_, err := v3.ExportState(first.store, &first.last.Header, func(tasks []engine.FrameTask) error {
+			for _, task := range tasks {
+				require.NoError(t, task(func(frame []byte) error { frames = append(frames, frame); return nil }))
+			}
+			return nil
+		})
+		require.NoError(t, err)
+		restored := openPartitionStore(t, storage.NewMemoryEngine(nil))
+		imported, err := v3.ImportState(restored, first.last, func() (frame []byte, _ error) {
+			frame, frames = frames[0], frames[1:]
+			return frame, nil
+		})
+		require.NoError(t, err)
+		require.NoError(t, imported.Commit())
+
+		expected := *first.mustOpenVersion4(first.store).partition.Header()
+		require.Equal(t, expected, *second.mustOpenVersion4(second.store).partition.Header())
+		require.Equal(t, expected, *first.mustOpenVersion4(restored).partition.Header())
+	})
+}
+
+func TestConvertedChainsContinueTheirBlocks(t *testing.T) {
+	before := newDrainedPartition(t, 1, false)
+	after := before.mustOpenVersion4(before.store)
+	placeholder, err := before.ledger.ReadChain(placeholderChain)
+	require.NoError(t, err)
+	require.Positive(t, placeholder.Height())
+	payPlaceholder := func() {
+		legs := []protocol.Leg{{Recipient: placeholderChain, Amount: 3}}
+		operation := &protocol.Operation{Chain: idleChain, ID: before.drawID(0), Kind: protocol.OperationTransfer, Legs: legs}
+		after.commitBatch([]engine.Request{before.newRequest(operation)}, 0)
+	}
+	payPlaceholder()
+	refund := after.commitBatch(nil, 0).Blocks[0]
+	require.True(t, refund.IsUnopened())
+	require.Equal(t, v4.ActionRefund, refund.Consumed[0].Action)
+	after.commitBatch(nil, 0)
+
+	// A repair from the converted base needs no savepoint of version 4.
+	after.refuseChain(placeholderChain, storage.ErrCorrupt)
+	after.refuseChain(idleChain, storage.ErrCorrupt)
+	after.scheduler.RunFor(time.Minute)
+	require.Empty(t, after.ListUnavailable())
+
+	opening := after.commitBatch([]engine.Request{before.newRequest(&protocol.Operation{
+		Chain: placeholderChain, ID: before.drawID(0), Kind: protocol.OperationOpenChain, Owner: protocoltest.DeriveKey(1), ChainKind: protocol.ChainAccount,
+	})}, 0).Blocks[0]
+	require.Equal(t, placeholder.Height()+1, opening.Height)
+	require.Equal(t, placeholder.BlockHash(), opening.Previous)
+	require.Equal(t, placeholder.BatchHeight(), opening.PreviousBatch)
+	payPlaceholder()
+	after.commitBatch(nil, 0)
+	opened, err := after.ReadChain(placeholderChain)
+	require.NoError(t, err)
+	require.EqualValues(t, 3, opened.State().Balance)
+}
+
+// requireOnlyRecordPages checks the store of a partition without parked messages or refunds.
+func requireOnlyRecordPages(t *testing.T, store *storage.PartitionStore) {
+	keys, err := store.ListKeys()
+	require.NoError(t, err)
+	require.NotEmpty(t, keys)
+	for _, key := range keys {
+		require.Equal(t, storage.RankPages(chain.MapRecords), key.Space())
+	}
+}
+
+func TestConversionSurvivesACrashAtEveryStep(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		before := newDrainedPartition(t, seed, seed%2 == 0)
+		var crashed []*storage.MemoryEngine
+		crash := func() bool {
+			for _, keptFraction := range []float64{0, 0.5, 1} {
+				crashed = append(crashed, before.memory.CloneAfterCrash(keptFraction))
+			}
+			return false
+		}
+		after := before.mustOpenVersion4(before.store)
+		crash()
+		after.commitBatch(nil, before.committee.Network.SavepointInterval)
+		expected := after.last
+		after.scheduler.RunUntil(time.Minute, crash)
+		require.NoError(t, after.CollectGarbage(before.last.Header.Height))
+		crash()
+		_, err := v3.ExportState(before.store, &before.last.Header, runFrameTasks)
+		require.NoError(t, err, "a listed savepoint of version 3 must be complete")
+		require.NoError(t, after.CollectGarbage(expected.Height))
+		crash()
+		requireOnlyRecordPages(t, before.store)
+
+		for _, memory := range crashed {
+			store := openPartitionStore(t, memory)
+			restarted := before.mustOpenVersion4(store)
+			if restarted.last != expected {
+				restarted.commitSavepoint()
+			}
+			require.Equal(t, expected, restarted.last)
+			require.NoError(t, restarted.CollectGarbage(expected.Height))
+			requireOnlyRecordPages(t, store)
+			require.NoError(t, restarted.ScrubChains(func(int) error { return nil }))
+			restarted = before.mustOpenVersion4(openPartitionStore(t, memory.CloneAfterCrash(1)))
+			restarted.requireSameChains()
+			require.Equal(t, after.partition.State().Outcomes, restarted.partition.State().Outcomes)
+		}
+	})
+}
+
+func runFrameTasks(tasks []engine.FrameTask) (err error) {
+	for index := 0; err == nil && index < len(tasks); index++ {
+		err = tasks[index](func([]byte) error { return nil })
+	}
+	return err
+}
+
+func TestConversionRefusesAnIncompleteSavepoint(t *testing.T) {
+	before := newDrainedPartition(t, 2, true)
+	openChanged := func(change func(*storage.PartitionStore, *storage.Savepoint) (deleted []storage.Key)) error {
+		store := openPartitionStore(t, before.memory.CloneAfterCrash(1))
+		savepoint := &storage.Savepoint{Certificate: new(*before.last)}
+		require.NoError(t, store.CommitRestore(savepoint, change(store, savepoint)))
+		_, err := before.openVersion4(store)
+		return err
+	}
+	idleHead := before.store.LocateHead(idleChain, 0)
+	require.ErrorIs(t, openChanged(func(*storage.PartitionStore, *storage.Savepoint) []storage.Key {
+		return []storage.Key{idleHead}
+	}), engine.ErrCorruptSavepoint)
+	require.ErrorIs(t, openChanged(func(store *storage.PartitionStore, _ *storage.Savepoint) []storage.Key {
+		head, err := store.Read(idleHead)
+		require.NoError(t, err)
+		head = slices.Clone(head)
+		head[len(head)/2] ^= 1
+		require.NoError(t, store.Import([]storage.Item{{Key: idleHead, Data: head}}))
+		return nil
+	}), engine.ErrCorruptSavepoint)
+	require.ErrorIs(t, openChanged(func(_ *storage.PartitionStore, savepoint *storage.Savepoint) []storage.Key {
+		savepoint.Unsaved = []storage.UnsavedChain{{Chain: idleChain}}
+		return nil
+	}), engine.ErrCorruptSavepoint)
+	require.ErrorIs(t, openChanged(func(_ *storage.PartitionStore, savepoint *storage.Savepoint) []storage.Key {
+		savepoint.Certificate.Header.ReplayFrom--
+		return nil
+	}), convert.ErrNotDrained)
+}

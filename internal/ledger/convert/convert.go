@@ -1,0 +1,174 @@
+// Package convert derives the state of a partition under protocol version 4 from its drained savepoint of version 3.
+// The result depends only on the certified header and the state that it commits to. docs/internals/conversion.md specifies it.
+//
+// The package holds no state, writes nothing and reads no clock. It may import chain, the packages of ledger/v4, and those below them.
+package convert
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/ledger/v4/manifest"
+	"github.com/corvane-pay/cairn/internal/ledger/v4/outcomes"
+	"github.com/corvane-pay/cairn/internal/ledger/v4/partition"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/protocol/merkle"
+	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
+)
+
+// chainsPerTask is the number of chains that one parallel task converts.
+const chainsPerTask = 256
+
+// ErrNotDrained reports a header after which a block has no checkpoint, or a message no ack.
+var ErrNotDrained = errors.New("the partition is not drained")
+
+// Source supplies a stored savepoint of version 3, and is safe for concurrent use. No page of records or channels is read.
+type Source interface {
+	chain.PageSource
+	ManifestPages() merkle.PageSource
+	// ReadHead returns the unverified head of the checkpoint that chain id has in the batch at height.
+	ReadHead(id protocol.ChainID, height protocol.BatchHeight) ([]byte, error)
+}
+
+// State is a partition before its first batch of version 4.
+type State struct {
+	// Header is the last one of version 3, with the version and the roots of this state. No certificate covers it.
+	Header protocol.Header
+	// Snapshots and Leaves have an element for each chain, in ascending order.
+	Snapshots []v4.Snapshot
+	Leaves    []manifest.Leaf
+	Manifest  *manifest.Tree
+	// Segments is the outcome log, and Record the argument of partition.NewRestorer.
+	Segments [][]byte
+	Record   []byte
+}
+
+// DeriveState converts the state after the batch of last. It verifies all that it reads against last.
+// runParallel is that of an event loop.
+func DeriveState(
+	parameters *protocol.Parameters, last *protocol.Header, source Source, runParallel func(count int, work func(index int)),
+) (*State, error) {
+	if last.ReplayFrom != last.Height+1 {
+		return nil, fmt.Errorf("%w: batch %d has replay_from %d, expected %d", ErrNotDrained, last.Height, last.ReplayFrom, last.Height+1)
+	}
+	chains, err := listChains(last.ManifestRoot, source)
+	if err != nil {
+		return nil, err
+	}
+	c := &converter{source: source, oldestID: last.Timestamp.Add(-parameters.OutcomeRetention)}
+	c.state.Snapshots, c.state.Leaves = make([]v4.Snapshot, len(chains)), make([]manifest.Leaf, len(chains))
+	c.outcomes = make([]chainOutcomes, len(chains))
+	if err := c.convertChains(chains, runParallel); err != nil {
+		return nil, err
+	}
+	state := new(c.state)
+	state.Manifest, state.Segments = manifest.Build(state.Leaves), buildSegments(c.outcomes, last.Timestamp)
+	log := outcomes.DescribeSegments(state.Segments, computeCoveredFrom(parameters, last.Timestamp))
+	var roots protocol.StateRoots
+	roots, state.Record = partition.DescribeConverted(parameters, last.Partition, log, last.Timestamp)
+
+	state.Header = *last
+	state.Header.ProtocolVersion, state.Header.ManifestRoot = protocol.Version4, state.Manifest.Root()
+	state.Header.MessagesRoot, state.Header.StateHash = roots.Streams, roots.State
+	return state, nil
+}
+
+// listedChain is an entry of the manifest of version 3, with its rank there.
+type listedChain struct {
+	id    protocol.ChainID
+	entry protocol.ManifestEntry
+	index int
+}
+
+func listChains(root merkle.Ref, source Source) (chains []listedChain, err error) {
+	readErr := merkle.OpenMap(protocol.ManifestLayout, root, source.ManifestPages()).Iterate(nil, func(key, value []byte) bool {
+		listed, reader := listedChain{id: protocol.DecodeManifestKey(key), index: len(chains)}, codec.NewReader(value)
+		listed.entry.Decode(reader)
+		if err = reader.Finish(); err == nil && listed.entry.UnfinishedMessages > 0 {
+			err = fmt.Errorf("%w: chain %d has %d unfinished messages", ErrNotDrained, listed.id, listed.entry.UnfinishedMessages)
+		}
+		chains = append(chains, listed)
+		return err == nil
+	})
+	if readErr != nil {
+		return nil, fmt.Errorf("read the manifest: %w", readErr)
+	}
+	return chains, err
+}
+
+// converter fills the element of each chain in state and outcomes.
+type converter struct {
+	source Source
+	// oldestID is the timestamp from which the IDs' outcomes are carried over.
+	oldestID protocol.Timestamp
+	state    State
+	outcomes []chainOutcomes
+}
+
+// convertChains reorders chains, to read the heads in the order in which a store keeps them.
+func (c *converter) convertChains(chains []listedChain, runParallel func(int, func(int))) error {
+	slices.SortFunc(chains, func(a, b listedChain) int {
+		return cmp.Or(cmp.Compare(a.entry.BatchHeight, b.entry.BatchHeight), cmp.Compare(a.id, b.id))
+	})
+	tasks := slices.Collect(slices.Chunk(chains, chainsPerTask))
+	errs := make([]error, len(tasks))
+	runParallel(len(tasks), func(task int) {
+		var scratch chainOutcomes
+		for _, listed := range tasks[task] {
+			if err := c.convertChain(listed, &scratch); err != nil {
+				errs[task] = fmt.Errorf("convert chain %d: %w", listed.id, err)
+				return
+			}
+		}
+	})
+	return cmp.Or(errs...)
+}
+
+func (c *converter) convertChain(listed listedChain, scratch *chainOutcomes) error {
+	data, err := c.source.ReadHead(listed.id, listed.entry.BatchHeight)
+	if err != nil {
+		return err
+	}
+	head, err := chain.DecodeHead(listed.id, listed.entry, data)
+	if err != nil {
+		return err
+	}
+	snapshot := convertHead(&head)
+	c.state.Snapshots[listed.index] = snapshot
+	c.state.Leaves[listed.index] = manifest.Leaf{Chain: listed.id, Hash: new(snapshot.ComputeCheckpoint()).ComputeLeaf()}
+
+	*scratch = (*scratch)[:0]
+	err = head.IterateOutcomes(c.source, c.oldestID, func(id protocol.OperationID, outcome chain.Outcome) {
+		scratch.addOutcome(listed.id, id, &outcome)
+	})
+	c.outcomes[listed.index] = append(chainOutcomes(nil), *scratch...)
+	return err
+}
+
+// convertHead keeps the chain's position, so that its next block links to its last one of version 3.
+func convertHead(head *chain.Head) v4.Snapshot {
+	state, entry := head.GetState(), head.GetEntry()
+	snapshot := v4.Snapshot{Row: v4.Row{Chain: head.Block.Chain}}
+	if entry.Height > 0 {
+		snapshot.Height, snapshot.BatchHeight, snapshot.BlockHash = entry.Height, entry.BatchHeight, entry.BlockHash
+	}
+	snapshot.State = v4.State{Owner: state.Owner, Kind: state.Kind, Balance: state.Balance, HighestID: state.HighestExecutedID}
+	snapshot.UnpaidBytes.Amount, snapshot.UnpaidBytes.Hour = state.Controls.GetUnpaidBytes()
+	extension := v4.Extension{
+		Subscribers:         state.Subscribers,
+		ApprovedSubscribers: state.Controls.ApprovedSubscribers,
+		Records:             head.GetRecordsRoot(),
+		Quota:               state.Controls.Quota,
+		Epoch:               state.Epoch,
+		Policy:              state.Controls.GetChosenPolicy(),
+	}
+	if !extension.IsZero() {
+		snapshot.Extension = new(extension)
+		snapshot.ExtensionHash = snapshot.Extension.ComputeHash()
+	}
+	return snapshot
+}
