@@ -43,6 +43,8 @@ type EpochRecord struct {
 	// NotAfter, unless it is 0, is the latest timestamp of a batch that may apply the change
 	// to this record. Only an epoch of Version3 or later can certify a record that has one.
 	NotAfter Timestamp `json:"not_after_ms,omitempty"`
+	// DrainTimeout, unless it is 0, makes this a draining epoch, and is the time after which the drain is cancelled.
+	DrainTimeout time.Duration `json:"drain_timeout_ns,omitempty"`
 	// EpochExtension is zero unless genesis or an epoch of Version4 has started this one.
 	EpochExtension
 }
@@ -53,6 +55,10 @@ const flagNotAfter = 0x80
 
 // flagExtension is added likewise if the record ends with an EpochExtension.
 const flagExtension = 0x100
+
+// flagDrain is added likewise if the record has a DrainTimeout. A build without Version4 cannot decode such a
+// record, and so votes for no drain.
+const flagDrain = 0x200
 
 // The default and the range of EpochRecord.LeaderTerm.
 const (
@@ -72,7 +78,7 @@ func (r *EpochRecord) CheckSuccessor(next *EpochRecord) error {
 	if next.NotAfter != 0 && !r.HasVersion(Version3) {
 		return fmt.Errorf("a deadline needs protocol version %d, but the current version is %d", Version3, r.ProtocolVersion)
 	}
-	if err := next.checkVersion(r.ProtocolVersion); err != nil {
+	if err := cmp.Or(next.checkVersion(r.ProtocolVersion), r.checkDrainSuccessor(next)); err != nil {
 		return err
 	}
 	if next.Generation != r.Generation || len(next.Cut) > 0 {
@@ -139,7 +145,7 @@ func (r *EpochRecord) Validate() error {
 			return fmt.Errorf("governance key %s is zero or repeated", key)
 		}
 	}
-	if err := r.validateExtension(r.ProtocolVersion); err != nil {
+	if err := cmp.Or(r.validateExtension(r.ProtocolVersion), r.validateDrain()); err != nil {
 		return err
 	}
 	if r.HasVersion(Version2) {
@@ -178,6 +184,9 @@ func (r *EpochRecord) AppendTo(buffer []byte) []byte {
 	if r.hasExtension() {
 		threshold |= flagExtension
 	}
+	if r.IsDraining() {
+		threshold |= flagDrain
+	}
 	buffer = codec.AppendCount(codec.AppendArrays(buffer, r.GovernanceKeys), threshold)
 	buffer = codec.AppendUvarint(append(buffer, r.RegistrarKey[:]...), r.ProtocolVersion)
 	if r.HasVersion(Version2) {
@@ -185,6 +194,9 @@ func (r *EpochRecord) AppendTo(buffer []byte) []byte {
 	}
 	if r.NotAfter != 0 {
 		buffer = codec.AppendInt64(buffer, r.NotAfter)
+	}
+	if r.IsDraining() {
+		buffer = codec.AppendInt64(buffer, r.DrainTimeout)
 	}
 	if r.hasExtension() {
 		buffer = r.appendExtension(buffer)
@@ -198,10 +210,10 @@ func (r *EpochRecord) Decode(reader *codec.Reader) {
 	r.Members = codec.ReadList[Member](reader, MaxMembers)
 	r.GovernanceKeys = codec.ReadArrays[PublicKey](reader, MaxGovernanceKeys)
 	threshold := codec.ReadUnsigned[uint16](reader)
-	if threshold >= 2*flagExtension {
+	if threshold >= 2*flagDrain {
 		reader.Failf("governance threshold %#x has unknown flags", threshold)
 	}
-	r.GovernanceThreshold = int(threshold &^ (flagNotAfter | flagExtension))
+	r.GovernanceThreshold = int(threshold &^ (flagNotAfter | flagExtension | flagDrain))
 	reader.ReadFixed(r.RegistrarKey[:])
 	r.ProtocolVersion = codec.ReadUnsigned[uint32](reader)
 	if r.HasVersion(Version2) {
@@ -211,6 +223,12 @@ func (r *EpochRecord) Decode(reader *codec.Reader) {
 		r.NotAfter = Timestamp(reader.ReadInt64())
 		if r.NotAfter == 0 {
 			reader.Failf("record of epoch %d has the deadline 0", r.Epoch)
+		}
+	}
+	if threshold&flagDrain != 0 {
+		r.DrainTimeout = time.Duration(reader.ReadInt64())
+		if !r.IsDraining() {
+			reader.Failf("record of epoch %d has the drain timeout 0", r.Epoch)
 		}
 	}
 	if threshold&flagExtension != 0 {
@@ -238,7 +256,7 @@ func (s *GovernanceSignature) Decode(reader *codec.Reader) {
 // CommitteeChange asks the admin chain to start the epoch of Record.
 type CommitteeChange struct {
 	Record EpochRecord
-	// GovernanceSignatures sign Record.ComputeDigest with keys of the previous epoch.
+	// GovernanceSignatures sign Record.ComputeDigest with keys of the previous epoch. A derived successor of a draining epoch has none.
 	GovernanceSignatures []GovernanceSignature
 	// Readiness holds a certificate of the previous epoch from each partition, in
 	// partition order, so that no partition is ever two epochs behind.

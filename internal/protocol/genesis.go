@@ -62,12 +62,12 @@ type Network struct {
 	Parameters
 }
 
-// IsSavepoint reports whether the batch of header is the first of a savepoint interval.
+// IsSavepoint reports whether the batch of header is the first of a savepoint interval, or the last of Version3.
 // Partitions are offset from each other, so that a node does not write all its manifests at once.
 func (p *Parameters) IsSavepoint(header *Header, parentTimestamp Timestamp) bool {
 	interval := p.SavepointInterval.Milliseconds()
 	offset := interval * int64(header.Partition) / int64(p.PartitionCount)
-	return (int64(header.Timestamp)+offset)/interval > (int64(parentTimestamp)+offset)/interval
+	return header.Converts || (int64(header.Timestamp)+offset)/interval > (int64(parentTimestamp)+offset)/interval
 }
 
 // PartitionOf returns the partition of chain. Multiplicative hashing spreads
@@ -110,6 +110,8 @@ func (g *Genesis) Validate() error {
 		return fmt.Errorf("currency scale is %d, expected at most %d", g.Scale, maxScale)
 	case g.Committee.Epoch != 0:
 		return fmt.Errorf("genesis committee has epoch %d, expected 0", g.Committee.Epoch)
+	case g.Committee.IsDraining():
+		return fmt.Errorf("genesis committee has a drain timeout of %s, expected none", g.Committee.DrainTimeout)
 	case g.LaunchDeadline < g.Timestamp:
 		return fmt.Errorf("launch deadline %s is before the genesis time %s", g.LaunchDeadline.Time(), g.Timestamp.Time())
 	case len(g.ManifestRoots) != g.PartitionCount:

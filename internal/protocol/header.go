@@ -87,6 +87,14 @@ type Header struct {
 	// PaymentsRoot is the list root of the salted payment entries, which receipts prove.
 	PaymentsRoot Hash
 
+	// The next two fields are zero except in a draining epoch.
+
+	// DrainedSince, unless it is 0, is the timestamp of the first of the consecutive batches, up to this
+	// one, after which the manifest has covered every chain and listed no unfinished message.
+	DrainedSince Timestamp
+	// Converts reports that the batch switches to an epoch of Version4. Such a batch is drained.
+	Converts bool
+
 	// The remaining fields exist from Version4 on, and are otherwise zero. MessagesRoot then commits to the streams.
 
 	// Generation repeats that of the epoch's record, so that every vote signs it.
@@ -101,6 +109,8 @@ type Header struct {
 const (
 	flagSplitsChecks = 1 << iota
 	flagVersion2
+	flagDrained
+	flagConverts
 )
 
 // GetVersion returns the protocol version whose rules the batch follows.
@@ -108,6 +118,14 @@ func (h *Header) GetVersion() uint32 { return max(h.ProtocolVersion, Version1) }
 
 // HasVersion reports whether the rules that version introduced apply to the batch.
 func (h *Header) HasVersion(version uint32) bool { return h.GetVersion() >= version }
+
+// NextVersion returns the protocol version of the state after the batch. It is Version4 if the batch converts.
+func (h *Header) NextVersion() uint32 {
+	if h.Converts {
+		return Version4
+	}
+	return h.GetVersion()
+}
 
 // SetVersionFields sets the fields that the protocol version of epoch requires for body.
 func (h *Header) SetVersionFields(epoch *EpochRecord, body *Body, nonce Salt) {
@@ -162,6 +180,9 @@ func (h *Header) AppendTo(buffer []byte) []byte {
 		buffer = append(buffer, h.PaymentsRoot[:]...)
 		buffer = h.Leadership.PastLeaders.AppendTo(buffer)
 	}
+	if h.DrainedSince != 0 {
+		buffer = codec.AppendInt64(buffer, h.DrainedSince)
+	}
 	if h.HasVersion(Version4) {
 		buffer = append(codec.AppendUvarint(buffer, h.Generation), h.StateHash[:]...)
 		buffer = append(buffer, h.CongestionHash[:]...)
@@ -175,6 +196,12 @@ func (h *Header) encodeFlags() (flags byte) {
 	}
 	if h.HasVersion(Version2) {
 		flags |= flagVersion2
+	}
+	if h.DrainedSince != 0 {
+		flags |= flagDrained
+	}
+	if h.Converts {
+		flags |= flagConverts
 	}
 	return flags
 }
@@ -194,7 +221,7 @@ func (h *Header) Decode(reader *codec.Reader) {
 	h.ReplayFrom = BatchHeight(reader.ReadUvarint())
 	h.SwitchesEpoch = reader.ReadBool()
 	flags := reader.ReadUint8()
-	if flags&^(flagSplitsChecks|flagVersion2) != 0 {
+	if flags >= 2*flagConverts {
 		reader.Failf("header has unknown flags %#x", flags)
 	}
 	h.SplitsChecks = flags&flagSplitsChecks != 0
@@ -206,6 +233,7 @@ func (h *Header) Decode(reader *codec.Reader) {
 	h.Generation, h.StateHash, h.CongestionHash = 0, Hash{}, Hash{}
 	if flags&flagVersion2 == 0 {
 		h.ProtocolVersion, h.Nonce, h.PaymentsRoot = 0, Salt{}, Hash{}
+		h.decodeDrain(reader, flags)
 		return
 	}
 	h.ProtocolVersion = codec.ReadUnsigned[uint32](reader)
@@ -215,9 +243,21 @@ func (h *Header) Decode(reader *codec.Reader) {
 	reader.ReadFixed(h.Nonce[:])
 	reader.ReadFixed(h.PaymentsRoot[:])
 	h.Leadership.PastLeaders.Decode(reader)
+	h.decodeDrain(reader, flags)
 	if h.HasVersion(Version4) {
 		h.Generation = codec.ReadUnsigned[Generation](reader)
 		reader.ReadFixed(h.StateHash[:])
 		reader.ReadFixed(h.CongestionHash[:])
+	}
+}
+
+func (h *Header) decodeDrain(reader *codec.Reader, flags byte) {
+	h.DrainedSince, h.Converts = 0, flags&flagConverts != 0
+	if flags&flagDrained != 0 {
+		h.DrainedSince = Timestamp(reader.ReadInt64())
+	}
+	hasDrain := flags&(flagDrained|flagConverts) != 0
+	if hasDrain && (h.ProtocolVersion != Version3 || h.DrainedSince == 0 || h.Converts && !h.SwitchesEpoch) {
+		reader.Failf("header of protocol version %d has the flags %#x, and is drained since %d", h.GetVersion(), flags, h.DrainedSince)
 	}
 }

@@ -147,7 +147,7 @@ func TestAddEpochChangeRejectsInvalidProofs(t *testing.T) {
 	require.Error(t, verifier.AddEpochChange(altered), "block is not in the batch")
 
 	conflicting := *change
-	conflicting.Record.ProtocolVersion++
+	conflicting.Record.GovernanceThreshold++
 	require.ErrorIs(t, verifier.AddEpochChange(committee.CertifyChange(&conflicting, protocol.ResultApplied)), protocol.ErrUnauthorized)
 	require.Zero(t, verifier.LatestEpoch().Epoch)
 

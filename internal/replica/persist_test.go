@@ -48,7 +48,7 @@ func TestSavepointThatActivatesUnsupportedVersionStopsPartition(t *testing.T) {
 	c := launchCluster(t, nil)
 	n := c.isolateNode()
 	_, change := c.committee.ProposeSuccessor()
-	change.Record.ProtocolVersion++
+	change.Record.ProtocolVersion = protocol.Version4 + 1
 	change.GovernanceSignatures = c.committee.ApproveDigest(change.Record.ComputeDigest(c.committee.Network.ID))
 	c.configure = func(config *Config) {
 		require.NoError(t, config.Verifier.AddEpochChange(c.committee.CertifyChange(change, protocol.ResultApplied)))
