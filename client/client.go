@@ -60,6 +60,8 @@ type Client struct {
 	verifier  *protocol.Verifier
 	pool      *nodepool.Pool
 	pipelines []*pipeline
+	// balanceQueues is indexed by partition.
+	balanceQueues []*balanceQueue
 	// heights holds the highest batch height seen in each partition.
 	heights      []atomic.Uint64
 	surveys      []heightSurvey
@@ -120,6 +122,9 @@ func New(ctx context.Context, config Config) (*Client, error) {
 			return p
 		}
 		c.pipelines = append(c.pipelines, newPipeline(newPipeline(nil)))
+		queue := &balanceQueue{client: c, partition: PartitionID(partition), notify: make(chan struct{}, 1)}
+		c.balanceQueues = append(c.balanceQueues, queue)
+		c.tasks.Go(func() { queue.sendReads(c.ctx) })
 	}
 	c.startTicker(timerInterval, (*pipeline).handleTick)
 	c.startTicker(deadlineInterval, (*pipeline).checkDeadlines)

@@ -15,6 +15,15 @@ const (
 	targetMessageBytes = 1 << 20
 )
 
+// Balance reads.
+const (
+	// A request waits for further reads until none has arrived for balanceArrivalTimeout, and for maxBalanceDelay at most.
+	balanceArrivalTimeout = time.Millisecond
+	maxBalanceDelay       = 8 * time.Millisecond
+	// maxConcurrentBalanceCalls bounds the requests of one GetBalances, and the single chains that one of them proves at a time.
+	maxConcurrentBalanceCalls = 8
+)
+
 // The window of unanswered submissions in one partition.
 const (
 	minWindow = 64

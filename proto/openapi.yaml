@@ -112,6 +112,42 @@ paths:
             application/json:
               schema:
                 $ref: '#/components/schemas/cairn.v1.FindBlockResponse'
+  /cairn.v1.CairnService/GetBalances:
+    post:
+      tags:
+        - cairn.v1.CairnService
+      summary: GetBalances
+      description: GetBalances returns the balances of several chains of one partition, at one position.
+      operationId: cairn.v1.CairnService.GetBalances
+      parameters:
+        - name: Connect-Protocol-Version
+          in: header
+          required: true
+          schema:
+            $ref: '#/components/schemas/connect-protocol-version'
+        - name: Connect-Timeout-Ms
+          in: header
+          schema:
+            $ref: '#/components/schemas/connect-timeout-header'
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: '#/components/schemas/cairn.v1.GetBalancesRequest'
+        required: true
+      responses:
+        default:
+          description: Error
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/connect.error'
+        "200":
+          description: Success
+          content:
+            application/json:
+              schema:
+                $ref: '#/components/schemas/cairn.v1.GetBalancesResponse'
   /cairn.v1.CairnService/GetBlock:
     post:
       tags:
@@ -804,6 +840,40 @@ components:
       title: Ack
       additionalProperties: false
       description: Ack acknowledges the messages from sender to recipient up to sequence.
+    cairn.v1.Balance:
+      type: object
+      properties:
+        chain:
+          type:
+            - integer
+            - string
+          title: chain
+          format: int64
+        error:
+          title: error
+          description: Set, instead of the fields below, if the chain is not open or the node cannot read it.
+          $ref: '#/components/schemas/cairn.v1.Error'
+        balance:
+          type:
+            - integer
+            - string
+          title: balance
+          format: int64
+        height:
+          type:
+            - integer
+            - string
+          title: height
+          format: int64
+        batchHeight:
+          type:
+            - integer
+            - string
+          title: batch_height
+          format: int64
+      title: Balance
+      additionalProperties: false
+      description: Balance has the fields of Chain with the same names.
     cairn.v1.Batch:
       type: object
       properties:
@@ -1897,6 +1967,41 @@ components:
             From protocol version 4 on, with a block proof: the sequence number of each credit
              and refund that the block sends, in order. The proof does not cover them.
       title: FindBlockResponse
+      additionalProperties: false
+    cairn.v1.GetBalancesRequest:
+      type: object
+      properties:
+        partition:
+          type: integer
+          title: partition
+        chains:
+          type: array
+          items:
+            type:
+              - integer
+              - string
+            format: int64
+          title: chains
+          description: At most 1,000 chains of that partition.
+        options:
+          title: options
+          description: include_proof adds only the certificate of the position.
+          $ref: '#/components/schemas/cairn.v1.ReadOptions'
+      title: GetBalancesRequest
+      additionalProperties: false
+    cairn.v1.GetBalancesResponse:
+      type: object
+      properties:
+        position:
+          title: position
+          $ref: '#/components/schemas/cairn.v1.Position'
+        balances:
+          type: array
+          items:
+            $ref: '#/components/schemas/cairn.v1.Balance'
+          title: balances
+          description: One for each chain of the request, in that order.
+      title: GetBalancesResponse
       additionalProperties: false
     cairn.v1.GetBlockRequest:
       type: object

@@ -24,6 +24,21 @@ type ChainReader interface {
 	ListChains(from protocol.ChainID, limit int) ([]protocol.ChainID, error)
 }
 
+// AccountPeeker is a ChainReader that has every account in memory.
+type AccountPeeker interface {
+	// PeekAccounts sets heads[i] for each ids[i], and returns the certificate of the one batch that they show.
+	// Any goroutine may call it. It waits for nothing but a Commit, and need not notice Close.
+	PeekAccounts(ids []protocol.ChainID, heads []AccountHead) *protocol.Certificate
+}
+
+// AccountHead is the state of a chain and the position of its latest block, or else the error of a read.
+type AccountHead struct {
+	State       AccountState
+	Height      protocol.BlockHeight
+	BatchHeight protocol.BatchHeight
+	Err         error
+}
+
 // ChainHandles holds the versions of some chains after one batch. Any goroutine may use it.
 type ChainHandles interface {
 	// Load returns the chain at index. The error may also wrap ErrVersionExpired.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apitls"
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
+	"github.com/corvane-pay/cairn/internal/lab/cputime"
 	"github.com/corvane-pay/cairn/internal/node/access"
 	"github.com/corvane-pay/cairn/internal/node/api"
 	"github.com/corvane-pay/cairn/internal/ops/netclient"
@@ -24,7 +25,7 @@ func (n *node) startAPI() error {
 		StoreReservations: n.storeReservations, IsDraining: n.reservations.IsDraining,
 		ForwardCredentials: n.credentials, DescribeRecoveryLog: n.describeRecoveryLog,
 		Limits: api.Limits{
-			MemoryBytes: int64(n.config.MemoryLimit), OpenFiles: GetOpenFileLimit(),
+			MemoryBytes: int64(n.config.MemoryLimit), OpenFiles: GetOpenFileLimit(), Cores: maxCores, MeasureCPUTime: cputime.MeasureProcess,
 			RequestsPerSecond: settings.RequestsPerSecond, OperationsPerSecond: settings.OperationsPerSecond,
 			Exempt: settings.ExemptClients, RelayBacklog: n.tuning.Replica.MaxChannelBacklog,
 		},

@@ -44,6 +44,16 @@ func (r *Replica) PeekChain(id protocol.ChainID, needsProof bool) (view engine.C
 	return view, false
 }
 
+// PeekAccounts is engine.AccountPeeker.PeekAccounts. If it returns nil, only Read can give the answer or the refusal.
+func (r *Replica) PeekAccounts(ids []protocol.ChainID, heads []engine.AccountHead) *protocol.Certificate {
+	if ledger := r.servingLedger.Load(); ledger != nil {
+		if peeker, canPeek := (*ledger).(engine.AccountPeeker); canPeek {
+			return peeker.PeekAccounts(ids, heads)
+		}
+	}
+	return nil
+}
+
 // ScrubChains is engine.Saver.ScrubChains. It does nothing unless the replica serves reads.
 func (r *Replica) ScrubChains(waitForRead func(byteCount int) error) error {
 	scrubbed := r.servingLedger.Load()

@@ -35,6 +35,7 @@ var expectedPermissions = map[protoreflect.Name]struct{ request, scopes string }
 	"Submit":              {`{}`, "submit"},
 	"WaitCredits":         {`{}`, "submit"},
 	"SubmitStream":        {`{"monitoredPartition": 0}`, "submit"},
+	"GetBalances":         {`{"chains": [1]}`, chainReaders},
 	"GetChain":            {`{"chain": 1}`, chainReaders},
 	"GetChains":           {`{"chains": [1]}`, chainReaders},
 	"ListChains":          {`{}`, "read-all"},

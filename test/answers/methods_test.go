@@ -95,6 +95,13 @@ func (n *testNetwork) listCalls(node localnet.Node, s *subject, routing cairnv1.
 		"GetPosition": func() error {
 			return getError(service.GetPosition(ctx, &cairnv1.GetPositionRequest{Options: options}))
 		},
+		"GetBalances": func() error {
+			response, err := service.GetBalances(ctx, &cairnv1.GetBalancesRequest{Chains: []uint64{subjectChain}, Options: options})
+			if err != nil {
+				return err
+			}
+			return joinItemError(nil, response.Balances[0].Error)
+		},
 		"GetChain": func() error {
 			return getError(service.GetChain(ctx, &cairnv1.GetChainRequest{Chain: subjectChain, Options: options}))
 		},

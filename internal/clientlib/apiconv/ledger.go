@@ -47,6 +47,17 @@ func DescribeAccount(id protocol.ChainID, state engine.AccountState, stateHash p
 	}
 }
 
+// FillBalance sets the fields of balance that follow its Error.
+func FillBalance(balance *cairnv1.Balance, head *engine.AccountHead) {
+	balance.Balance = uint64(head.State.Balance)
+	balance.Height, balance.BatchHeight = uint64(head.Height), uint64(head.BatchHeight)
+}
+
+// ExtractBalance returns the fields of described that a Balance has.
+func ExtractBalance(described *cairnv1.Chain) *cairnv1.Balance {
+	return &cairnv1.Balance{Chain: described.GetId(), Balance: described.GetBalance(), Height: described.GetHeight(), BatchHeight: described.GetBatchHeight()}
+}
+
 // DescribeBatch converts batch to its API form.
 func DescribeBatch(batch *protocol.CertifiedBatch) *cairnv1.Batch {
 	header := &batch.Certificate.Header

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -51,6 +52,18 @@ func SummarizeResult(result *cairnv1.SubmitResult) ResultSummary {
 	}
 }
 
+// BalanceSummary is the part of a Balance on which honest nodes with the same latest block agree.
+type BalanceSummary [5]uint64
+
+// SummarizeBalance returns the summary of balance.
+func SummarizeBalance(balance *cairnv1.Balance) BalanceSummary {
+	var failure uint64
+	if balance.Error != nil {
+		failure = 1<<32 | uint64(uint32(balance.Error.Reason))
+	}
+	return BalanceSummary{balance.Chain, failure, balance.Balance, balance.Height, balance.BatchHeight}
+}
+
 // transcript hashes the fields of a call on which a caller relies without a proof, one line for each item.
 type transcript struct{ hash hash.Hash }
 
@@ -80,6 +93,8 @@ func startTranscript(network protocol.Hash, nonce string, request any) (transcri
 	case *cairnv1.GetChainsRequest:
 		t.writeLine("GetChains %d %d %d", request.Options.GetRouting(), request.Options.GetMinBatchHeight(), request.Chains)
 		t.writeLine("stale %t", request.Options.GetAllowStale())
+	case *cairnv1.GetBalancesRequest: // The response repeats the chains.
+		writeRead("GetBalances", request.Options, "%d", request.Partition)
 	case *cairnv1.GetRecordRequest:
 		writeRead("GetRecord", request.Options, "%d %x", request.Chain, request.Key)
 	case *cairnv1.ListRecordsRequest:
@@ -129,6 +144,15 @@ func (t transcript) writeResponse(response any) {
 		for _, proven := range response.Chains {
 			writeChain(proven.Chain)
 		}
+	case *cairnv1.GetBalancesResponse:
+		t.writeLine("balances %d %d", response.Position.GetBatchHeight(), len(response.Balances))
+		encoded := make([]byte, 0, len(response.Balances)*binary.Size(BalanceSummary{}))
+		for _, balance := range response.Balances {
+			for _, field := range SummarizeBalance(balance) {
+				encoded = binary.BigEndian.AppendUint64(encoded, field)
+			}
+		}
+		t.hash.Write(encoded)
 	case *cairnv1.GetRecordResponse:
 		t.writeLine("value %x", response.Value)
 	case *cairnv1.ListRecordsResponse:

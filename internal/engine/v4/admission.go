@@ -12,9 +12,6 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 )
 
-// maxCountedMessages bounds the time of engine.Sender.CountUndelivered. The mempool compares that only with a smaller share.
-const maxCountedMessages = protocol.MaxBundleItems + 1
-
 // admission implements engine.Admission. It reads no page, and allocates nothing for an operation that it admits.
 type admission struct {
 	state  *chainState
@@ -65,9 +62,8 @@ func (s *sender) OpenRecordPages(id protocol.ChainID) merkle.PageSource {
 	return s.state.store.OpenRecordPages(id)
 }
 
-// CountUndelivered stops at maxCountedMessages.
 func (s *sender) CountUndelivered() uint64 {
-	return s.state.partition.Streams().CountUnfinished(s.draft.Chain, maxCountedMessages)
+	return s.state.partition.Streams().CountUnfinished(s.draft.Chain)
 }
 
 func (s *sender) FindSigningKey(operation *protocol.Operation, epoch *protocol.EpochRecord) (protocol.PublicKey, error) {

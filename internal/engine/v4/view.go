@@ -3,7 +3,6 @@ package v4
 import (
 	"errors"
 	"fmt"
-	"math"
 
 	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/account"
@@ -167,7 +166,7 @@ func (r *reader) loadVersion(id protocol.ChainID, needsProof bool) (*chainVersio
 	version := &chainVersion{
 		accountVersion:   newAccountVersion(state, &row, details),
 		certificate:      state.certificate,
-		undeliveredCount: state.partition.Streams().CountUnfinished(id, math.MaxUint64),
+		undeliveredCount: state.partition.Streams().CountUnfinished(id),
 	}
 	if hash, found := state.partition.Manifest().Get(id); found {
 		leaf := manifest.Leaf{Chain: id, Hash: hash}
@@ -234,6 +233,20 @@ func (r *reader) PeekChain(id protocol.ChainID, needsProof bool) (engine.ChainVi
 		return engine.ChainView{}, false
 	}
 	return version.buildView(), true
+}
+
+// PeekAccounts implements engine.AccountPeeker.
+func (r *reader) PeekAccounts(ids []protocol.ChainID, heads []engine.AccountHead) *protocol.Certificate {
+	r.state.mutex.RLock()
+	defer r.state.mutex.RUnlock()
+	for index, id := range ids {
+		row, details, err := r.state.readChain(id)
+		heads[index] = engine.AccountHead{Err: err}
+		if err == nil {
+			heads[index] = engine.AccountHead{State: account.DescribeState(&row.State, &details.Extension, r.state.certificate.Header.Timestamp), Height: row.Height, BatchHeight: row.BatchHeight}
+		}
+	}
+	return r.state.certificate
 }
 
 // chainHandles implements engine.ChainHandles. Every row is in memory, so a handle is already the version.

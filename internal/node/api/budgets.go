@@ -44,6 +44,7 @@ type budgets struct {
 	requestBytes, responseBytes                    *budget.Budget
 	readSlots                                      *budget.TaskLimiter
 	creditWaiters                                  *budget.Budget
+	reads                                          *readThrottle
 	// laggingReadSlots replaces readSlots while isArchiveLagging, so that reads do not take the time of the replay.
 	laggingReadSlots *budget.TaskLimiter
 	isArchiveLagging func() bool
@@ -64,6 +65,7 @@ func newBudgets(limits Limits, isArchive bool) *budgets {
 		readSlotCount = max(readSlotCount/readSlotDivisor, 1)
 	}
 	return &budgets{
+		reads:                newReadThrottle(limits.Cores),
 		readSlots:            budget.NewTaskLimiter(readSlotCount),
 		laggingReadSlots:     budget.NewTaskLimiter(1),
 		isArchiveLagging:     func() bool { return false },
@@ -91,6 +93,7 @@ func (s *Server) ListBudgetUsage() (usages []budget.Usage) {
 	b := s.budgets
 	for _, shared := range []*budget.Budget{
 		b.calls, b.submitStreams, b.historyStreams, b.requestBytes, b.responseBytes, b.creditWaiters, b.forwardedSubmissions, b.forwardedCreditWaits,
+		b.reads.backlog,
 	} {
 		usages = append(usages, shared.GetUsage())
 	}

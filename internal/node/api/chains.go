@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"context"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -37,22 +36,15 @@ func (p *partition) getChain(ctx context.Context, request *cairnv1.GetChainReque
 
 // GetChains implements cairnv1.CairnServiceHandler.
 func (s *Server) GetChains(ctx context.Context, request *cairnv1.GetChainsRequest) (*cairnv1.GetChainsResponse, error) {
-	to, err := s.locatePartition(request.Partition, takeReadRouting(&request.Options))
+	to, err := s.locateChains(request.Partition, request.Chains, takeReadRouting(&request.Options))
 	if err != nil {
 		return nil, err
 	}
-	if err := checkReadItems(s.network, to.partition, request.Chains, func(id uint64) uint64 { return id }); err != nil {
-		return nil, err
-	}
-	to.coversChain = func(id protocol.ChainID) bool { return slices.Contains(request.Chains, uint64(id)) }
 	return routeCall(ctx, s, to, request, (*partition).getChains, cairnv1.CairnServiceClient.GetChains)
 }
 
 func (p *partition) getChains(ctx context.Context, request *cairnv1.GetChainsRequest) (*cairnv1.GetChainsResponse, error) {
-	ids := make([]protocol.ChainID, len(request.Chains))
-	for index, id := range request.Chains {
-		ids[index] = protocol.ChainID(id)
-	}
+	ids := convertChainIDs(request.Chains)
 	handles, position, err := p.readChainHandles(ctx, ids, request.Options)
 	if err != nil {
 		return nil, err

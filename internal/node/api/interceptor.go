@@ -27,6 +27,9 @@ func runUnaryCall(ctx context.Context, request connect.AnyRequest, next connect.
 	if err := c.acceptRequest(request.Any()); err != nil {
 		return nil, err
 	}
+	if err := c.budgets.reads.admitRead(ctx, c.client, request.Any()); err != nil {
+		return nil, err
+	}
 	c.pageBytes.Store(estimatePageBytes(request.Any()))
 	if c.pageBytes.Load() > 0 {
 		expectGrowingResponse(ctx)

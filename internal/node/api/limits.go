@@ -98,6 +98,9 @@ const (
 type Limits struct {
 	// MemoryBytes and OpenFiles are the limits of the process, from which the budgets derive.
 	MemoryBytes, OpenFiles int64
+	// Cores is the CPU time per second that the process may use, and MeasureCPUTime returns what it has used. Both or neither are set.
+	Cores          float64
+	MeasureCPUTime func() time.Duration
 	// RequestsPerSecond limits a client's calls.
 	RequestsPerSecond int
 	// OperationsPerSecond limits a client's submissions and credit queries.

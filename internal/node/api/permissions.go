@@ -19,8 +19,8 @@ func authorizeRequest(caller *access.Caller, request any) error {
 	case *cairnv1.GetChainRequest, *cairnv1.GetRecordRequest, *cairnv1.ListRecordsRequest, *cairnv1.ListOutboxRequest,
 		*cairnv1.GetBlockRequest, *cairnv1.FindBlockRequest, *cairnv1.WatchChainRequest, *cairnv1.StreamStatementRequest:
 		return caller.RequireChains(request.(interface{ GetChain() uint64 }).GetChain())
-	case *cairnv1.GetChainsRequest:
-		return caller.RequireChains(request.Chains...)
+	case *cairnv1.GetChainsRequest, *cairnv1.GetBalancesRequest:
+		return caller.RequireChains(request.(interface{ GetChains() []uint64 }).GetChains()...)
 	case *cairnv1.WatchChainsRequest:
 		chains := make([]uint64, len(request.Cursors))
 		for index, cursor := range request.Cursors {

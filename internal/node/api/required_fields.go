@@ -16,7 +16,7 @@ import (
 // answered for 0, but replaceFinalError withholds the answer that would permit a second payment.
 
 // requiredFields maps each field that selects a chain or a partition to the field that makes it
-// required, or to "" if it always is. GetChains and GetChannels compare their partition with the chains.
+// required, or to "" if it always is. GetBalances, GetChains and GetChannels compare their partition with the chains.
 var requiredFields = map[protoreflect.FullName]protoreflect.Name{
 	"cairn.v1.ChainCursor.chain":                    "",
 	"cairn.v1.ChannelQuery.chain":                   "",

@@ -43,7 +43,7 @@ func TestJSONRequestMustNameItsChainOrPartition(t *testing.T) {
 // A new request field that selects a chain or a partition must be declared optional, or be added to requiredFields.
 func TestRequiredFieldsCoverEveryRequest(t *testing.T) {
 	selectors := []protoreflect.Name{"chain", "sender", "payer", "recipient", "partition"}
-	comparedWithChains := []protoreflect.FullName{"cairn.v1.GetChainsRequest.partition", "cairn.v1.GetChannelsRequest.partition"}
+	comparedWithChains := []protoreflect.FullName{"cairn.v1.GetBalancesRequest.partition", "cairn.v1.GetChainsRequest.partition", "cairn.v1.GetChannelsRequest.partition"}
 	found := map[protoreflect.FullName]bool{}
 	var visitMessage func(protoreflect.MessageDescriptor)
 	visitMessage = func(message protoreflect.MessageDescriptor) {

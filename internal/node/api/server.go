@@ -128,6 +128,9 @@ func NewServer(config Config) *Server {
 		}
 	}
 	s.tasks.Go(s.refreshNodes)
+	if config.Limits.Cores > 0 {
+		s.tasks.Go(func() { s.budgets.reads.followCPUTime(s.ctx, config.Limits.MeasureCPUTime) })
+	}
 	s.tasks.Go(func() {
 		for async.Sleep(s.ctx, idleWatchInterval) == nil {
 			s.watchedBatches.removeUnused(time.Now())

@@ -18,6 +18,7 @@ import (
 func newChainCommand() *cobra.Command {
 	return newCommandGroup("chain", "Read, open and change chains",
 		newChainShowCommand(),
+		newChainBalanceCommand(),
 		newChainOutboxCommand(),
 		newChainWatchCommand(),
 		newChainCheckpointCommand(),

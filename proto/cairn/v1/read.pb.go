@@ -21,6 +21,199 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type GetBalancesRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	// At most 1,000 chains of that partition.
+	Chains []uint64 `protobuf:"varint,2,rep,packed,name=chains,proto3" json:"chains,omitempty"`
+	// include_proof adds only the certificate of the position.
+	Options       *ReadOptions `protobuf:"bytes,3,opt,name=options,proto3" json:"options,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetBalancesRequest) Reset() {
+	*x = GetBalancesRequest{}
+	mi := &file_cairn_v1_read_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetBalancesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetBalancesRequest) ProtoMessage() {}
+
+func (x *GetBalancesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_read_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetBalancesRequest.ProtoReflect.Descriptor instead.
+func (*GetBalancesRequest) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *GetBalancesRequest) GetPartition() uint32 {
+	if x != nil {
+		return x.Partition
+	}
+	return 0
+}
+
+func (x *GetBalancesRequest) GetChains() []uint64 {
+	if x != nil {
+		return x.Chains
+	}
+	return nil
+}
+
+func (x *GetBalancesRequest) GetOptions() *ReadOptions {
+	if x != nil {
+		return x.Options
+	}
+	return nil
+}
+
+type GetBalancesResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Position *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
+	// One for each chain of the request, in that order.
+	Balances      []*Balance `protobuf:"bytes,2,rep,name=balances,proto3" json:"balances,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetBalancesResponse) Reset() {
+	*x = GetBalancesResponse{}
+	mi := &file_cairn_v1_read_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetBalancesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetBalancesResponse) ProtoMessage() {}
+
+func (x *GetBalancesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_read_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetBalancesResponse.ProtoReflect.Descriptor instead.
+func (*GetBalancesResponse) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GetBalancesResponse) GetPosition() *Position {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+func (x *GetBalancesResponse) GetBalances() []*Balance {
+	if x != nil {
+		return x.Balances
+	}
+	return nil
+}
+
+// Balance has the fields of Chain with the same names.
+type Balance struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Chain uint64                 `protobuf:"varint,1,opt,name=chain,proto3" json:"chain,omitempty"`
+	// Set, instead of the fields below, if the chain is not open or the node cannot read it.
+	Error         *Error `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	Balance       uint64 `protobuf:"varint,3,opt,name=balance,proto3" json:"balance,omitempty"`
+	Height        uint64 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
+	BatchHeight   uint64 `protobuf:"varint,5,opt,name=batch_height,json=batchHeight,proto3" json:"batch_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Balance) Reset() {
+	*x = Balance{}
+	mi := &file_cairn_v1_read_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Balance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Balance) ProtoMessage() {}
+
+func (x *Balance) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_read_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Balance.ProtoReflect.Descriptor instead.
+func (*Balance) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Balance) GetChain() uint64 {
+	if x != nil {
+		return x.Chain
+	}
+	return 0
+}
+
+func (x *Balance) GetError() *Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
+func (x *Balance) GetBalance() uint64 {
+	if x != nil {
+		return x.Balance
+	}
+	return 0
+}
+
+func (x *Balance) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *Balance) GetBatchHeight() uint64 {
+	if x != nil {
+		return x.BatchHeight
+	}
+	return 0
+}
+
 type GetChainRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Chain uint64                 `protobuf:"varint,1,opt,name=chain,proto3" json:"chain,omitempty"`
@@ -33,7 +226,7 @@ type GetChainRequest struct {
 
 func (x *GetChainRequest) Reset() {
 	*x = GetChainRequest{}
-	mi := &file_cairn_v1_read_proto_msgTypes[0]
+	mi := &file_cairn_v1_read_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -45,7 +238,7 @@ func (x *GetChainRequest) String() string {
 func (*GetChainRequest) ProtoMessage() {}
 
 func (x *GetChainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[0]
+	mi := &file_cairn_v1_read_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -58,7 +251,7 @@ func (x *GetChainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChainRequest.ProtoReflect.Descriptor instead.
 func (*GetChainRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{0}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetChainRequest) GetChain() uint64 {
@@ -93,7 +286,7 @@ type GetChainResponse struct {
 
 func (x *GetChainResponse) Reset() {
 	*x = GetChainResponse{}
-	mi := &file_cairn_v1_read_proto_msgTypes[1]
+	mi := &file_cairn_v1_read_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -105,7 +298,7 @@ func (x *GetChainResponse) String() string {
 func (*GetChainResponse) ProtoMessage() {}
 
 func (x *GetChainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[1]
+	mi := &file_cairn_v1_read_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -118,7 +311,7 @@ func (x *GetChainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChainResponse.ProtoReflect.Descriptor instead.
 func (*GetChainResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{1}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetChainResponse) GetPosition() *Position {
@@ -160,7 +353,7 @@ type ChainProof struct {
 
 func (x *ChainProof) Reset() {
 	*x = ChainProof{}
-	mi := &file_cairn_v1_read_proto_msgTypes[2]
+	mi := &file_cairn_v1_read_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -172,7 +365,7 @@ func (x *ChainProof) String() string {
 func (*ChainProof) ProtoMessage() {}
 
 func (x *ChainProof) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[2]
+	mi := &file_cairn_v1_read_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -185,7 +378,7 @@ func (x *ChainProof) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChainProof.ProtoReflect.Descriptor instead.
 func (*ChainProof) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{2}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ChainProof) GetState() []byte {
@@ -228,7 +421,7 @@ type GetChainsRequest struct {
 
 func (x *GetChainsRequest) Reset() {
 	*x = GetChainsRequest{}
-	mi := &file_cairn_v1_read_proto_msgTypes[3]
+	mi := &file_cairn_v1_read_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -240,7 +433,7 @@ func (x *GetChainsRequest) String() string {
 func (*GetChainsRequest) ProtoMessage() {}
 
 func (x *GetChainsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[3]
+	mi := &file_cairn_v1_read_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -253,7 +446,7 @@ func (x *GetChainsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChainsRequest.ProtoReflect.Descriptor instead.
 func (*GetChainsRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{3}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetChainsRequest) GetPartition() uint32 {
@@ -289,7 +482,7 @@ type GetChainsResponse struct {
 
 func (x *GetChainsResponse) Reset() {
 	*x = GetChainsResponse{}
-	mi := &file_cairn_v1_read_proto_msgTypes[4]
+	mi := &file_cairn_v1_read_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +494,7 @@ func (x *GetChainsResponse) String() string {
 func (*GetChainsResponse) ProtoMessage() {}
 
 func (x *GetChainsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[4]
+	mi := &file_cairn_v1_read_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -314,7 +507,7 @@ func (x *GetChainsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChainsResponse.ProtoReflect.Descriptor instead.
 func (*GetChainsResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{4}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetChainsResponse) GetPosition() *Position {
@@ -342,7 +535,7 @@ type ProvenChain struct {
 
 func (x *ProvenChain) Reset() {
 	*x = ProvenChain{}
-	mi := &file_cairn_v1_read_proto_msgTypes[5]
+	mi := &file_cairn_v1_read_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -354,7 +547,7 @@ func (x *ProvenChain) String() string {
 func (*ProvenChain) ProtoMessage() {}
 
 func (x *ProvenChain) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[5]
+	mi := &file_cairn_v1_read_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -367,7 +560,7 @@ func (x *ProvenChain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProvenChain.ProtoReflect.Descriptor instead.
 func (*ProvenChain) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{5}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ProvenChain) GetChain() *Chain {
@@ -398,7 +591,7 @@ type ListChainsRequest struct {
 
 func (x *ListChainsRequest) Reset() {
 	*x = ListChainsRequest{}
-	mi := &file_cairn_v1_read_proto_msgTypes[6]
+	mi := &file_cairn_v1_read_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -410,7 +603,7 @@ func (x *ListChainsRequest) String() string {
 func (*ListChainsRequest) ProtoMessage() {}
 
 func (x *ListChainsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[6]
+	mi := &file_cairn_v1_read_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -423,7 +616,7 @@ func (x *ListChainsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChainsRequest.ProtoReflect.Descriptor instead.
 func (*ListChainsRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{6}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListChainsRequest) GetPartition() uint32 {
@@ -467,7 +660,7 @@ type ListChainsResponse struct {
 
 func (x *ListChainsResponse) Reset() {
 	*x = ListChainsResponse{}
-	mi := &file_cairn_v1_read_proto_msgTypes[7]
+	mi := &file_cairn_v1_read_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +672,7 @@ func (x *ListChainsResponse) String() string {
 func (*ListChainsResponse) ProtoMessage() {}
 
 func (x *ListChainsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[7]
+	mi := &file_cairn_v1_read_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +685,7 @@ func (x *ListChainsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChainsResponse.ProtoReflect.Descriptor instead.
 func (*ListChainsResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{7}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListChainsResponse) GetPosition() *Position {
@@ -527,7 +720,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_cairn_v1_read_proto_msgTypes[8]
+	mi := &file_cairn_v1_read_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +732,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[8]
+	mi := &file_cairn_v1_read_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +745,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{8}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Record) GetKey() []byte {
@@ -580,7 +773,7 @@ type GetRecordRequest struct {
 
 func (x *GetRecordRequest) Reset() {
 	*x = GetRecordRequest{}
-	mi := &file_cairn_v1_read_proto_msgTypes[9]
+	mi := &file_cairn_v1_read_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +785,7 @@ func (x *GetRecordRequest) String() string {
 func (*GetRecordRequest) ProtoMessage() {}
 
 func (x *GetRecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[9]
+	mi := &file_cairn_v1_read_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +798,7 @@ func (x *GetRecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRecordRequest.ProtoReflect.Descriptor instead.
 func (*GetRecordRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{9}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetRecordRequest) GetChain() uint64 {
@@ -639,7 +832,7 @@ type GetRecordResponse struct {
 
 func (x *GetRecordResponse) Reset() {
 	*x = GetRecordResponse{}
-	mi := &file_cairn_v1_read_proto_msgTypes[10]
+	mi := &file_cairn_v1_read_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +844,7 @@ func (x *GetRecordResponse) String() string {
 func (*GetRecordResponse) ProtoMessage() {}
 
 func (x *GetRecordResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[10]
+	mi := &file_cairn_v1_read_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +857,7 @@ func (x *GetRecordResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRecordResponse.ProtoReflect.Descriptor instead.
 func (*GetRecordResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{10}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetRecordResponse) GetPosition() *Position {
@@ -694,7 +887,7 @@ type ListRecordsRequest struct {
 
 func (x *ListRecordsRequest) Reset() {
 	*x = ListRecordsRequest{}
-	mi := &file_cairn_v1_read_proto_msgTypes[11]
+	mi := &file_cairn_v1_read_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +899,7 @@ func (x *ListRecordsRequest) String() string {
 func (*ListRecordsRequest) ProtoMessage() {}
 
 func (x *ListRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[11]
+	mi := &file_cairn_v1_read_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +912,7 @@ func (x *ListRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRecordsRequest.ProtoReflect.Descriptor instead.
 func (*ListRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{11}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListRecordsRequest) GetChain() uint64 {
@@ -763,7 +956,7 @@ type ListRecordsResponse struct {
 
 func (x *ListRecordsResponse) Reset() {
 	*x = ListRecordsResponse{}
-	mi := &file_cairn_v1_read_proto_msgTypes[12]
+	mi := &file_cairn_v1_read_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -775,7 +968,7 @@ func (x *ListRecordsResponse) String() string {
 func (*ListRecordsResponse) ProtoMessage() {}
 
 func (x *ListRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[12]
+	mi := &file_cairn_v1_read_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -788,7 +981,7 @@ func (x *ListRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRecordsResponse.ProtoReflect.Descriptor instead.
 func (*ListRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{12}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListRecordsResponse) GetPosition() *Position {
@@ -828,7 +1021,7 @@ type ListOutboxRequest struct {
 
 func (x *ListOutboxRequest) Reset() {
 	*x = ListOutboxRequest{}
-	mi := &file_cairn_v1_read_proto_msgTypes[13]
+	mi := &file_cairn_v1_read_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +1033,7 @@ func (x *ListOutboxRequest) String() string {
 func (*ListOutboxRequest) ProtoMessage() {}
 
 func (x *ListOutboxRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[13]
+	mi := &file_cairn_v1_read_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +1046,7 @@ func (x *ListOutboxRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOutboxRequest.ProtoReflect.Descriptor instead.
 func (*ListOutboxRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{13}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListOutboxRequest) GetChain() uint64 {
@@ -903,7 +1096,7 @@ type ListOutboxResponse struct {
 
 func (x *ListOutboxResponse) Reset() {
 	*x = ListOutboxResponse{}
-	mi := &file_cairn_v1_read_proto_msgTypes[14]
+	mi := &file_cairn_v1_read_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +1108,7 @@ func (x *ListOutboxResponse) String() string {
 func (*ListOutboxResponse) ProtoMessage() {}
 
 func (x *ListOutboxResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[14]
+	mi := &file_cairn_v1_read_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1121,7 @@ func (x *ListOutboxResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOutboxResponse.ProtoReflect.Descriptor instead.
 func (*ListOutboxResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{14}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListOutboxResponse) GetPosition() *Position {
@@ -972,7 +1165,7 @@ type ChannelQuery struct {
 
 func (x *ChannelQuery) Reset() {
 	*x = ChannelQuery{}
-	mi := &file_cairn_v1_read_proto_msgTypes[15]
+	mi := &file_cairn_v1_read_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1177,7 @@ func (x *ChannelQuery) String() string {
 func (*ChannelQuery) ProtoMessage() {}
 
 func (x *ChannelQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[15]
+	mi := &file_cairn_v1_read_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1190,7 @@ func (x *ChannelQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelQuery.ProtoReflect.Descriptor instead.
 func (*ChannelQuery) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{15}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ChannelQuery) GetChain() uint64 {
@@ -1100,7 +1293,7 @@ type ChannelState struct {
 
 func (x *ChannelState) Reset() {
 	*x = ChannelState{}
-	mi := &file_cairn_v1_read_proto_msgTypes[16]
+	mi := &file_cairn_v1_read_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1305,7 @@ func (x *ChannelState) String() string {
 func (*ChannelState) ProtoMessage() {}
 
 func (x *ChannelState) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[16]
+	mi := &file_cairn_v1_read_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1318,7 @@ func (x *ChannelState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelState.ProtoReflect.Descriptor instead.
 func (*ChannelState) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{16}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ChannelState) GetError() *Error {
@@ -1257,7 +1450,7 @@ type GetPositionRequest struct {
 
 func (x *GetPositionRequest) Reset() {
 	*x = GetPositionRequest{}
-	mi := &file_cairn_v1_read_proto_msgTypes[17]
+	mi := &file_cairn_v1_read_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1462,7 @@ func (x *GetPositionRequest) String() string {
 func (*GetPositionRequest) ProtoMessage() {}
 
 func (x *GetPositionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[17]
+	mi := &file_cairn_v1_read_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1475,7 @@ func (x *GetPositionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionRequest.ProtoReflect.Descriptor instead.
 func (*GetPositionRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{17}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetPositionRequest) GetPartition() uint32 {
@@ -1310,7 +1503,7 @@ type GetPositionResponse struct {
 
 func (x *GetPositionResponse) Reset() {
 	*x = GetPositionResponse{}
-	mi := &file_cairn_v1_read_proto_msgTypes[18]
+	mi := &file_cairn_v1_read_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1515,7 @@ func (x *GetPositionResponse) String() string {
 func (*GetPositionResponse) ProtoMessage() {}
 
 func (x *GetPositionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[18]
+	mi := &file_cairn_v1_read_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1528,7 @@ func (x *GetPositionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionResponse.ProtoReflect.Descriptor instead.
 func (*GetPositionResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{18}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetPositionResponse) GetPosition() *Position {
@@ -1364,7 +1557,7 @@ type GetChannelsRequest struct {
 
 func (x *GetChannelsRequest) Reset() {
 	*x = GetChannelsRequest{}
-	mi := &file_cairn_v1_read_proto_msgTypes[19]
+	mi := &file_cairn_v1_read_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1569,7 @@ func (x *GetChannelsRequest) String() string {
 func (*GetChannelsRequest) ProtoMessage() {}
 
 func (x *GetChannelsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[19]
+	mi := &file_cairn_v1_read_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1582,7 @@ func (x *GetChannelsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChannelsRequest.ProtoReflect.Descriptor instead.
 func (*GetChannelsRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{19}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetChannelsRequest) GetPartition() uint32 {
@@ -1426,7 +1619,7 @@ type GetChannelsResponse struct {
 
 func (x *GetChannelsResponse) Reset() {
 	*x = GetChannelsResponse{}
-	mi := &file_cairn_v1_read_proto_msgTypes[20]
+	mi := &file_cairn_v1_read_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1438,7 +1631,7 @@ func (x *GetChannelsResponse) String() string {
 func (*GetChannelsResponse) ProtoMessage() {}
 
 func (x *GetChannelsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[20]
+	mi := &file_cairn_v1_read_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1451,7 +1644,7 @@ func (x *GetChannelsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChannelsResponse.ProtoReflect.Descriptor instead.
 func (*GetChannelsResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{20}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetChannelsResponse) GetPosition() *Position {
@@ -1485,7 +1678,7 @@ type CheckpointChainRequest struct {
 
 func (x *CheckpointChainRequest) Reset() {
 	*x = CheckpointChainRequest{}
-	mi := &file_cairn_v1_read_proto_msgTypes[21]
+	mi := &file_cairn_v1_read_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1690,7 @@ func (x *CheckpointChainRequest) String() string {
 func (*CheckpointChainRequest) ProtoMessage() {}
 
 func (x *CheckpointChainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[21]
+	mi := &file_cairn_v1_read_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1703,7 @@ func (x *CheckpointChainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointChainRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointChainRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{21}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CheckpointChainRequest) GetChain() uint64 {
@@ -1541,7 +1734,7 @@ type CheckpointChainResponse struct {
 
 func (x *CheckpointChainResponse) Reset() {
 	*x = CheckpointChainResponse{}
-	mi := &file_cairn_v1_read_proto_msgTypes[22]
+	mi := &file_cairn_v1_read_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1746,7 @@ func (x *CheckpointChainResponse) String() string {
 func (*CheckpointChainResponse) ProtoMessage() {}
 
 func (x *CheckpointChainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[22]
+	mi := &file_cairn_v1_read_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1759,7 @@ func (x *CheckpointChainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointChainResponse.ProtoReflect.Descriptor instead.
 func (*CheckpointChainResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{22}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CheckpointChainResponse) GetHeight() uint64 {
@@ -1621,7 +1814,7 @@ type CheckpointPartitionRequest struct {
 
 func (x *CheckpointPartitionRequest) Reset() {
 	*x = CheckpointPartitionRequest{}
-	mi := &file_cairn_v1_read_proto_msgTypes[23]
+	mi := &file_cairn_v1_read_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1633,7 +1826,7 @@ func (x *CheckpointPartitionRequest) String() string {
 func (*CheckpointPartitionRequest) ProtoMessage() {}
 
 func (x *CheckpointPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[23]
+	mi := &file_cairn_v1_read_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1646,7 +1839,7 @@ func (x *CheckpointPartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointPartitionRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{23}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CheckpointPartitionRequest) GetPartition() uint32 {
@@ -1673,7 +1866,7 @@ type CheckpointPartitionResponse struct {
 
 func (x *CheckpointPartitionResponse) Reset() {
 	*x = CheckpointPartitionResponse{}
-	mi := &file_cairn_v1_read_proto_msgTypes[24]
+	mi := &file_cairn_v1_read_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1878,7 @@ func (x *CheckpointPartitionResponse) String() string {
 func (*CheckpointPartitionResponse) ProtoMessage() {}
 
 func (x *CheckpointPartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[24]
+	mi := &file_cairn_v1_read_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1891,7 @@ func (x *CheckpointPartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointPartitionResponse.ProtoReflect.Descriptor instead.
 func (*CheckpointPartitionResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{24}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CheckpointPartitionResponse) GetBatchHeight() uint64 {
@@ -1712,7 +1905,20 @@ var File_cairn_v1_read_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_read_proto_rawDesc = "" +
 	"\n" +
-	"\x13cairn/v1/read.proto\x12\bcairn.v1\x1a\x15cairn/v1/common.proto\x1a\x15cairn/v1/ledger.proto\"w\n" +
+	"\x13cairn/v1/read.proto\x12\bcairn.v1\x1a\x15cairn/v1/common.proto\x1a\x15cairn/v1/ledger.proto\"{\n" +
+	"\x12GetBalancesRequest\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x16\n" +
+	"\x06chains\x18\x02 \x03(\x04R\x06chains\x12/\n" +
+	"\aoptions\x18\x03 \x01(\v2\x15.cairn.v1.ReadOptionsR\aoptions\"t\n" +
+	"\x13GetBalancesResponse\x12.\n" +
+	"\bposition\x18\x01 \x01(\v2\x12.cairn.v1.PositionR\bposition\x12-\n" +
+	"\bbalances\x18\x02 \x03(\v2\x11.cairn.v1.BalanceR\bbalances\"\x9b\x01\n" +
+	"\aBalance\x12\x14\n" +
+	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12%\n" +
+	"\x05error\x18\x02 \x01(\v2\x0f.cairn.v1.ErrorR\x05error\x12\x18\n" +
+	"\abalance\x18\x03 \x01(\x04R\abalance\x12\x16\n" +
+	"\x06height\x18\x04 \x01(\x04R\x06height\x12!\n" +
+	"\fbatch_height\x18\x05 \x01(\x04R\vbatchHeight\"w\n" +
 	"\x0fGetChainRequest\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12\x1d\n" +
 	"\n" +
@@ -1855,78 +2061,85 @@ func file_cairn_v1_read_proto_rawDescGZIP() []byte {
 	return file_cairn_v1_read_proto_rawDescData
 }
 
-var file_cairn_v1_read_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_cairn_v1_read_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_cairn_v1_read_proto_goTypes = []any{
-	(*GetChainRequest)(nil),             // 0: cairn.v1.GetChainRequest
-	(*GetChainResponse)(nil),            // 1: cairn.v1.GetChainResponse
-	(*ChainProof)(nil),                  // 2: cairn.v1.ChainProof
-	(*GetChainsRequest)(nil),            // 3: cairn.v1.GetChainsRequest
-	(*GetChainsResponse)(nil),           // 4: cairn.v1.GetChainsResponse
-	(*ProvenChain)(nil),                 // 5: cairn.v1.ProvenChain
-	(*ListChainsRequest)(nil),           // 6: cairn.v1.ListChainsRequest
-	(*ListChainsResponse)(nil),          // 7: cairn.v1.ListChainsResponse
-	(*Record)(nil),                      // 8: cairn.v1.Record
-	(*GetRecordRequest)(nil),            // 9: cairn.v1.GetRecordRequest
-	(*GetRecordResponse)(nil),           // 10: cairn.v1.GetRecordResponse
-	(*ListRecordsRequest)(nil),          // 11: cairn.v1.ListRecordsRequest
-	(*ListRecordsResponse)(nil),         // 12: cairn.v1.ListRecordsResponse
-	(*ListOutboxRequest)(nil),           // 13: cairn.v1.ListOutboxRequest
-	(*ListOutboxResponse)(nil),          // 14: cairn.v1.ListOutboxResponse
-	(*ChannelQuery)(nil),                // 15: cairn.v1.ChannelQuery
-	(*ChannelState)(nil),                // 16: cairn.v1.ChannelState
-	(*GetPositionRequest)(nil),          // 17: cairn.v1.GetPositionRequest
-	(*GetPositionResponse)(nil),         // 18: cairn.v1.GetPositionResponse
-	(*GetChannelsRequest)(nil),          // 19: cairn.v1.GetChannelsRequest
-	(*GetChannelsResponse)(nil),         // 20: cairn.v1.GetChannelsResponse
-	(*CheckpointChainRequest)(nil),      // 21: cairn.v1.CheckpointChainRequest
-	(*CheckpointChainResponse)(nil),     // 22: cairn.v1.CheckpointChainResponse
-	(*CheckpointPartitionRequest)(nil),  // 23: cairn.v1.CheckpointPartitionRequest
-	(*CheckpointPartitionResponse)(nil), // 24: cairn.v1.CheckpointPartitionResponse
-	(*ReadOptions)(nil),                 // 25: cairn.v1.ReadOptions
-	(*Position)(nil),                    // 26: cairn.v1.Position
-	(*Chain)(nil),                       // 27: cairn.v1.Chain
-	(*OutboxEntry)(nil),                 // 28: cairn.v1.OutboxEntry
-	(*Error)(nil),                       // 29: cairn.v1.Error
-	(ChainKind)(0),                      // 30: cairn.v1.ChainKind
-	(Routing)(0),                        // 31: cairn.v1.Routing
+	(*GetBalancesRequest)(nil),          // 0: cairn.v1.GetBalancesRequest
+	(*GetBalancesResponse)(nil),         // 1: cairn.v1.GetBalancesResponse
+	(*Balance)(nil),                     // 2: cairn.v1.Balance
+	(*GetChainRequest)(nil),             // 3: cairn.v1.GetChainRequest
+	(*GetChainResponse)(nil),            // 4: cairn.v1.GetChainResponse
+	(*ChainProof)(nil),                  // 5: cairn.v1.ChainProof
+	(*GetChainsRequest)(nil),            // 6: cairn.v1.GetChainsRequest
+	(*GetChainsResponse)(nil),           // 7: cairn.v1.GetChainsResponse
+	(*ProvenChain)(nil),                 // 8: cairn.v1.ProvenChain
+	(*ListChainsRequest)(nil),           // 9: cairn.v1.ListChainsRequest
+	(*ListChainsResponse)(nil),          // 10: cairn.v1.ListChainsResponse
+	(*Record)(nil),                      // 11: cairn.v1.Record
+	(*GetRecordRequest)(nil),            // 12: cairn.v1.GetRecordRequest
+	(*GetRecordResponse)(nil),           // 13: cairn.v1.GetRecordResponse
+	(*ListRecordsRequest)(nil),          // 14: cairn.v1.ListRecordsRequest
+	(*ListRecordsResponse)(nil),         // 15: cairn.v1.ListRecordsResponse
+	(*ListOutboxRequest)(nil),           // 16: cairn.v1.ListOutboxRequest
+	(*ListOutboxResponse)(nil),          // 17: cairn.v1.ListOutboxResponse
+	(*ChannelQuery)(nil),                // 18: cairn.v1.ChannelQuery
+	(*ChannelState)(nil),                // 19: cairn.v1.ChannelState
+	(*GetPositionRequest)(nil),          // 20: cairn.v1.GetPositionRequest
+	(*GetPositionResponse)(nil),         // 21: cairn.v1.GetPositionResponse
+	(*GetChannelsRequest)(nil),          // 22: cairn.v1.GetChannelsRequest
+	(*GetChannelsResponse)(nil),         // 23: cairn.v1.GetChannelsResponse
+	(*CheckpointChainRequest)(nil),      // 24: cairn.v1.CheckpointChainRequest
+	(*CheckpointChainResponse)(nil),     // 25: cairn.v1.CheckpointChainResponse
+	(*CheckpointPartitionRequest)(nil),  // 26: cairn.v1.CheckpointPartitionRequest
+	(*CheckpointPartitionResponse)(nil), // 27: cairn.v1.CheckpointPartitionResponse
+	(*ReadOptions)(nil),                 // 28: cairn.v1.ReadOptions
+	(*Position)(nil),                    // 29: cairn.v1.Position
+	(*Error)(nil),                       // 30: cairn.v1.Error
+	(*Chain)(nil),                       // 31: cairn.v1.Chain
+	(*OutboxEntry)(nil),                 // 32: cairn.v1.OutboxEntry
+	(ChainKind)(0),                      // 33: cairn.v1.ChainKind
+	(Routing)(0),                        // 34: cairn.v1.Routing
 }
 var file_cairn_v1_read_proto_depIdxs = []int32{
-	25, // 0: cairn.v1.GetChainRequest.options:type_name -> cairn.v1.ReadOptions
-	26, // 1: cairn.v1.GetChainResponse.position:type_name -> cairn.v1.Position
-	27, // 2: cairn.v1.GetChainResponse.chain:type_name -> cairn.v1.Chain
-	2,  // 3: cairn.v1.GetChainResponse.proof:type_name -> cairn.v1.ChainProof
-	25, // 4: cairn.v1.GetChainsRequest.options:type_name -> cairn.v1.ReadOptions
-	26, // 5: cairn.v1.GetChainsResponse.position:type_name -> cairn.v1.Position
-	5,  // 6: cairn.v1.GetChainsResponse.chains:type_name -> cairn.v1.ProvenChain
-	27, // 7: cairn.v1.ProvenChain.chain:type_name -> cairn.v1.Chain
-	2,  // 8: cairn.v1.ProvenChain.proof:type_name -> cairn.v1.ChainProof
-	25, // 9: cairn.v1.ListChainsRequest.options:type_name -> cairn.v1.ReadOptions
-	26, // 10: cairn.v1.ListChainsResponse.position:type_name -> cairn.v1.Position
-	27, // 11: cairn.v1.ListChainsResponse.chains:type_name -> cairn.v1.Chain
-	25, // 12: cairn.v1.GetRecordRequest.options:type_name -> cairn.v1.ReadOptions
-	26, // 13: cairn.v1.GetRecordResponse.position:type_name -> cairn.v1.Position
-	25, // 14: cairn.v1.ListRecordsRequest.options:type_name -> cairn.v1.ReadOptions
-	26, // 15: cairn.v1.ListRecordsResponse.position:type_name -> cairn.v1.Position
-	8,  // 16: cairn.v1.ListRecordsResponse.records:type_name -> cairn.v1.Record
-	25, // 17: cairn.v1.ListOutboxRequest.options:type_name -> cairn.v1.ReadOptions
-	26, // 18: cairn.v1.ListOutboxResponse.position:type_name -> cairn.v1.Position
-	28, // 19: cairn.v1.ListOutboxResponse.entries:type_name -> cairn.v1.OutboxEntry
-	29, // 20: cairn.v1.ChannelState.error:type_name -> cairn.v1.Error
-	30, // 21: cairn.v1.ChannelState.kind:type_name -> cairn.v1.ChainKind
-	28, // 22: cairn.v1.ChannelState.oldest_parked:type_name -> cairn.v1.OutboxEntry
-	25, // 23: cairn.v1.GetPositionRequest.options:type_name -> cairn.v1.ReadOptions
-	26, // 24: cairn.v1.GetPositionResponse.position:type_name -> cairn.v1.Position
-	15, // 25: cairn.v1.GetChannelsRequest.queries:type_name -> cairn.v1.ChannelQuery
-	25, // 26: cairn.v1.GetChannelsRequest.options:type_name -> cairn.v1.ReadOptions
-	26, // 27: cairn.v1.GetChannelsResponse.position:type_name -> cairn.v1.Position
-	16, // 28: cairn.v1.GetChannelsResponse.states:type_name -> cairn.v1.ChannelState
-	31, // 29: cairn.v1.CheckpointChainRequest.routing:type_name -> cairn.v1.Routing
-	31, // 30: cairn.v1.CheckpointPartitionRequest.routing:type_name -> cairn.v1.Routing
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	28, // 0: cairn.v1.GetBalancesRequest.options:type_name -> cairn.v1.ReadOptions
+	29, // 1: cairn.v1.GetBalancesResponse.position:type_name -> cairn.v1.Position
+	2,  // 2: cairn.v1.GetBalancesResponse.balances:type_name -> cairn.v1.Balance
+	30, // 3: cairn.v1.Balance.error:type_name -> cairn.v1.Error
+	28, // 4: cairn.v1.GetChainRequest.options:type_name -> cairn.v1.ReadOptions
+	29, // 5: cairn.v1.GetChainResponse.position:type_name -> cairn.v1.Position
+	31, // 6: cairn.v1.GetChainResponse.chain:type_name -> cairn.v1.Chain
+	5,  // 7: cairn.v1.GetChainResponse.proof:type_name -> cairn.v1.ChainProof
+	28, // 8: cairn.v1.GetChainsRequest.options:type_name -> cairn.v1.ReadOptions
+	29, // 9: cairn.v1.GetChainsResponse.position:type_name -> cairn.v1.Position
+	8,  // 10: cairn.v1.GetChainsResponse.chains:type_name -> cairn.v1.ProvenChain
+	31, // 11: cairn.v1.ProvenChain.chain:type_name -> cairn.v1.Chain
+	5,  // 12: cairn.v1.ProvenChain.proof:type_name -> cairn.v1.ChainProof
+	28, // 13: cairn.v1.ListChainsRequest.options:type_name -> cairn.v1.ReadOptions
+	29, // 14: cairn.v1.ListChainsResponse.position:type_name -> cairn.v1.Position
+	31, // 15: cairn.v1.ListChainsResponse.chains:type_name -> cairn.v1.Chain
+	28, // 16: cairn.v1.GetRecordRequest.options:type_name -> cairn.v1.ReadOptions
+	29, // 17: cairn.v1.GetRecordResponse.position:type_name -> cairn.v1.Position
+	28, // 18: cairn.v1.ListRecordsRequest.options:type_name -> cairn.v1.ReadOptions
+	29, // 19: cairn.v1.ListRecordsResponse.position:type_name -> cairn.v1.Position
+	11, // 20: cairn.v1.ListRecordsResponse.records:type_name -> cairn.v1.Record
+	28, // 21: cairn.v1.ListOutboxRequest.options:type_name -> cairn.v1.ReadOptions
+	29, // 22: cairn.v1.ListOutboxResponse.position:type_name -> cairn.v1.Position
+	32, // 23: cairn.v1.ListOutboxResponse.entries:type_name -> cairn.v1.OutboxEntry
+	30, // 24: cairn.v1.ChannelState.error:type_name -> cairn.v1.Error
+	33, // 25: cairn.v1.ChannelState.kind:type_name -> cairn.v1.ChainKind
+	32, // 26: cairn.v1.ChannelState.oldest_parked:type_name -> cairn.v1.OutboxEntry
+	28, // 27: cairn.v1.GetPositionRequest.options:type_name -> cairn.v1.ReadOptions
+	29, // 28: cairn.v1.GetPositionResponse.position:type_name -> cairn.v1.Position
+	18, // 29: cairn.v1.GetChannelsRequest.queries:type_name -> cairn.v1.ChannelQuery
+	28, // 30: cairn.v1.GetChannelsRequest.options:type_name -> cairn.v1.ReadOptions
+	29, // 31: cairn.v1.GetChannelsResponse.position:type_name -> cairn.v1.Position
+	19, // 32: cairn.v1.GetChannelsResponse.states:type_name -> cairn.v1.ChannelState
+	34, // 33: cairn.v1.CheckpointChainRequest.routing:type_name -> cairn.v1.Routing
+	34, // 34: cairn.v1.CheckpointPartitionRequest.routing:type_name -> cairn.v1.Routing
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_read_proto_init() }
@@ -1936,15 +2149,15 @@ func file_cairn_v1_read_proto_init() {
 	}
 	file_cairn_v1_common_proto_init()
 	file_cairn_v1_ledger_proto_init()
-	file_cairn_v1_read_proto_msgTypes[7].OneofWrappers = []any{}
-	file_cairn_v1_read_proto_msgTypes[15].OneofWrappers = []any{}
+	file_cairn_v1_read_proto_msgTypes[10].OneofWrappers = []any{}
+	file_cairn_v1_read_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_read_proto_rawDesc), len(file_cairn_v1_read_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -43,6 +43,9 @@ const (
 	// CairnServiceGetPositionProcedure is the fully-qualified name of the CairnService's GetPosition
 	// RPC.
 	CairnServiceGetPositionProcedure = "/cairn.v1.CairnService/GetPosition"
+	// CairnServiceGetBalancesProcedure is the fully-qualified name of the CairnService's GetBalances
+	// RPC.
+	CairnServiceGetBalancesProcedure = "/cairn.v1.CairnService/GetBalances"
 	// CairnServiceGetChainProcedure is the fully-qualified name of the CairnService's GetChain RPC.
 	CairnServiceGetChainProcedure = "/cairn.v1.CairnService/GetChain"
 	// CairnServiceGetChainsProcedure is the fully-qualified name of the CairnService's GetChains RPC.
@@ -110,6 +113,8 @@ type CairnServiceClient interface {
 	SubmitStream(context.Context) (*connect.BidiStreamForClientSimple[SubmitStreamRequest, SubmitStreamResponse], error)
 	// GetPosition returns a partition's latest certified batch on the node.
 	GetPosition(context.Context, *GetPositionRequest) (*GetPositionResponse, error)
+	// GetBalances returns the balances of several chains of one partition, at one position.
+	GetBalances(context.Context, *GetBalancesRequest) (*GetBalancesResponse, error)
 	// GetChain returns a chain's current state.
 	GetChain(context.Context, *GetChainRequest) (*GetChainResponse, error)
 	// GetChains is GetChain for several chains of one partition, at one position.
@@ -195,6 +200,12 @@ func NewCairnServiceClient(httpClient connect.HTTPClient, baseURL string, opts .
 			httpClient,
 			baseURL+CairnServiceGetPositionProcedure,
 			connect.WithSchema(cairnServiceMethods.ByName("GetPosition")),
+			connect.WithClientOptions(opts...),
+		),
+		getBalances: connect.NewClient[GetBalancesRequest, GetBalancesResponse](
+			httpClient,
+			baseURL+CairnServiceGetBalancesProcedure,
+			connect.WithSchema(cairnServiceMethods.ByName("GetBalances")),
 			connect.WithClientOptions(opts...),
 		),
 		getChain: connect.NewClient[GetChainRequest, GetChainResponse](
@@ -338,6 +349,7 @@ type cairnServiceClient struct {
 	waitCredits         *connect.Client[WaitCreditsRequest, WaitCreditsResponse]
 	submitStream        *connect.Client[SubmitStreamRequest, SubmitStreamResponse]
 	getPosition         *connect.Client[GetPositionRequest, GetPositionResponse]
+	getBalances         *connect.Client[GetBalancesRequest, GetBalancesResponse]
 	getChain            *connect.Client[GetChainRequest, GetChainResponse]
 	getChains           *connect.Client[GetChainsRequest, GetChainsResponse]
 	listChains          *connect.Client[ListChainsRequest, ListChainsResponse]
@@ -388,6 +400,15 @@ func (c *cairnServiceClient) SubmitStream(ctx context.Context) (*connect.BidiStr
 // GetPosition calls cairn.v1.CairnService.GetPosition.
 func (c *cairnServiceClient) GetPosition(ctx context.Context, req *GetPositionRequest) (*GetPositionResponse, error) {
 	response, err := c.getPosition.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetBalances calls cairn.v1.CairnService.GetBalances.
+func (c *cairnServiceClient) GetBalances(ctx context.Context, req *GetBalancesRequest) (*GetBalancesResponse, error) {
+	response, err := c.getBalances.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -587,6 +608,8 @@ type CairnServiceHandler interface {
 	SubmitStream(context.Context, *connect.BidiStream[SubmitStreamRequest, SubmitStreamResponse]) error
 	// GetPosition returns a partition's latest certified batch on the node.
 	GetPosition(context.Context, *GetPositionRequest) (*GetPositionResponse, error)
+	// GetBalances returns the balances of several chains of one partition, at one position.
+	GetBalances(context.Context, *GetBalancesRequest) (*GetBalancesResponse, error)
 	// GetChain returns a chain's current state.
 	GetChain(context.Context, *GetChainRequest) (*GetChainResponse, error)
 	// GetChains is GetChain for several chains of one partition, at one position.
@@ -668,6 +691,12 @@ func NewCairnServiceHandler(svc CairnServiceHandler, opts ...connect.HandlerOpti
 		CairnServiceGetPositionProcedure,
 		svc.GetPosition,
 		connect.WithSchema(cairnServiceMethods.ByName("GetPosition")),
+		connect.WithHandlerOptions(opts...),
+	)
+	cairnServiceGetBalancesHandler := connect.NewUnaryHandlerSimple(
+		CairnServiceGetBalancesProcedure,
+		svc.GetBalances,
+		connect.WithSchema(cairnServiceMethods.ByName("GetBalances")),
 		connect.WithHandlerOptions(opts...),
 	)
 	cairnServiceGetChainHandler := connect.NewUnaryHandlerSimple(
@@ -812,6 +841,8 @@ func NewCairnServiceHandler(svc CairnServiceHandler, opts ...connect.HandlerOpti
 			cairnServiceSubmitStreamHandler.ServeHTTP(w, r)
 		case CairnServiceGetPositionProcedure:
 			cairnServiceGetPositionHandler.ServeHTTP(w, r)
+		case CairnServiceGetBalancesProcedure:
+			cairnServiceGetBalancesHandler.ServeHTTP(w, r)
 		case CairnServiceGetChainProcedure:
 			cairnServiceGetChainHandler.ServeHTTP(w, r)
 		case CairnServiceGetChainsProcedure:
@@ -879,6 +910,10 @@ func (UnimplementedCairnServiceHandler) SubmitStream(context.Context, *connect.B
 
 func (UnimplementedCairnServiceHandler) GetPosition(context.Context, *GetPositionRequest) (*GetPositionResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cairn.v1.CairnService.GetPosition is not implemented"))
+}
+
+func (UnimplementedCairnServiceHandler) GetBalances(context.Context, *GetBalancesRequest) (*GetBalancesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("cairn.v1.CairnService.GetBalances is not implemented"))
 }
 
 func (UnimplementedCairnServiceHandler) GetChain(context.Context, *GetChainRequest) (*GetChainResponse, error) {

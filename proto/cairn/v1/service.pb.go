@@ -24,12 +24,13 @@ var File_cairn_v1_service_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_service_proto_rawDesc = "" +
 	"\n" +
-	"\x16cairn/v1/service.proto\x12\bcairn.v1\x1a\x16cairn/v1/history.proto\x1a\x1acairn/v1/maintenance.proto\x1a\x16cairn/v1/network.proto\x1a\x16cairn/v1/payment.proto\x1a\x14cairn/v1/queue.proto\x1a\x13cairn/v1/read.proto\x1a\x17cairn/v1/recovery.proto\x1a\x15cairn/v1/status.proto\x1a\x15cairn/v1/submit.proto2\xe7\x0f\n" +
+	"\x16cairn/v1/service.proto\x12\bcairn.v1\x1a\x16cairn/v1/history.proto\x1a\x1acairn/v1/maintenance.proto\x1a\x16cairn/v1/network.proto\x1a\x16cairn/v1/payment.proto\x1a\x14cairn/v1/queue.proto\x1a\x13cairn/v1/read.proto\x1a\x17cairn/v1/recovery.proto\x1a\x15cairn/v1/status.proto\x1a\x15cairn/v1/submit.proto2\xb3\x10\n" +
 	"\fCairnService\x12;\n" +
 	"\x06Submit\x12\x17.cairn.v1.SubmitRequest\x1a\x18.cairn.v1.SubmitResponse\x12J\n" +
 	"\vWaitCredits\x12\x1c.cairn.v1.WaitCreditsRequest\x1a\x1d.cairn.v1.WaitCreditsResponse\x12Q\n" +
 	"\fSubmitStream\x12\x1d.cairn.v1.SubmitStreamRequest\x1a\x1e.cairn.v1.SubmitStreamResponse(\x010\x01\x12J\n" +
-	"\vGetPosition\x12\x1c.cairn.v1.GetPositionRequest\x1a\x1d.cairn.v1.GetPositionResponse\x12A\n" +
+	"\vGetPosition\x12\x1c.cairn.v1.GetPositionRequest\x1a\x1d.cairn.v1.GetPositionResponse\x12J\n" +
+	"\vGetBalances\x12\x1c.cairn.v1.GetBalancesRequest\x1a\x1d.cairn.v1.GetBalancesResponse\x12A\n" +
 	"\bGetChain\x12\x19.cairn.v1.GetChainRequest\x1a\x1a.cairn.v1.GetChainResponse\x12D\n" +
 	"\tGetChains\x12\x1a.cairn.v1.GetChainsRequest\x1a\x1b.cairn.v1.GetChainsResponse\x12G\n" +
 	"\n" +
@@ -63,110 +64,114 @@ var file_cairn_v1_service_proto_goTypes = []any{
 	(*WaitCreditsRequest)(nil),          // 1: cairn.v1.WaitCreditsRequest
 	(*SubmitStreamRequest)(nil),         // 2: cairn.v1.SubmitStreamRequest
 	(*GetPositionRequest)(nil),          // 3: cairn.v1.GetPositionRequest
-	(*GetChainRequest)(nil),             // 4: cairn.v1.GetChainRequest
-	(*GetChainsRequest)(nil),            // 5: cairn.v1.GetChainsRequest
-	(*ListChainsRequest)(nil),           // 6: cairn.v1.ListChainsRequest
-	(*GetRecordRequest)(nil),            // 7: cairn.v1.GetRecordRequest
-	(*ListRecordsRequest)(nil),          // 8: cairn.v1.ListRecordsRequest
-	(*ListOutboxRequest)(nil),           // 9: cairn.v1.ListOutboxRequest
-	(*GetChannelsRequest)(nil),          // 10: cairn.v1.GetChannelsRequest
-	(*ListQueueRequest)(nil),            // 11: cairn.v1.ListQueueRequest
-	(*GetBlockRequest)(nil),             // 12: cairn.v1.GetBlockRequest
-	(*StreamBatchesRequest)(nil),        // 13: cairn.v1.StreamBatchesRequest
-	(*WatchChainRequest)(nil),           // 14: cairn.v1.WatchChainRequest
-	(*WatchChainsRequest)(nil),          // 15: cairn.v1.WatchChainsRequest
-	(*GetPaymentRequest)(nil),           // 16: cairn.v1.GetPaymentRequest
-	(*FindBlockRequest)(nil),            // 17: cairn.v1.FindBlockRequest
-	(*StreamStatementRequest)(nil),      // 18: cairn.v1.StreamStatementRequest
-	(*CheckpointChainRequest)(nil),      // 19: cairn.v1.CheckpointChainRequest
-	(*CheckpointPartitionRequest)(nil),  // 20: cairn.v1.CheckpointPartitionRequest
-	(*GetNetworkRequest)(nil),           // 21: cairn.v1.GetNetworkRequest
-	(*ListEpochChangesRequest)(nil),     // 22: cairn.v1.ListEpochChangesRequest
-	(*GetStatusRequest)(nil),            // 23: cairn.v1.GetStatusRequest
-	(*StoreReservationsRequest)(nil),    // 24: cairn.v1.StoreReservationsRequest
-	(*GetRecoveryLogRequest)(nil),       // 25: cairn.v1.GetRecoveryLogRequest
-	(*SubmitResponse)(nil),              // 26: cairn.v1.SubmitResponse
-	(*WaitCreditsResponse)(nil),         // 27: cairn.v1.WaitCreditsResponse
-	(*SubmitStreamResponse)(nil),        // 28: cairn.v1.SubmitStreamResponse
-	(*GetPositionResponse)(nil),         // 29: cairn.v1.GetPositionResponse
-	(*GetChainResponse)(nil),            // 30: cairn.v1.GetChainResponse
-	(*GetChainsResponse)(nil),           // 31: cairn.v1.GetChainsResponse
-	(*ListChainsResponse)(nil),          // 32: cairn.v1.ListChainsResponse
-	(*GetRecordResponse)(nil),           // 33: cairn.v1.GetRecordResponse
-	(*ListRecordsResponse)(nil),         // 34: cairn.v1.ListRecordsResponse
-	(*ListOutboxResponse)(nil),          // 35: cairn.v1.ListOutboxResponse
-	(*GetChannelsResponse)(nil),         // 36: cairn.v1.GetChannelsResponse
-	(*ListQueueResponse)(nil),           // 37: cairn.v1.ListQueueResponse
-	(*GetBlockResponse)(nil),            // 38: cairn.v1.GetBlockResponse
-	(*StreamBatchesResponse)(nil),       // 39: cairn.v1.StreamBatchesResponse
-	(*WatchChainResponse)(nil),          // 40: cairn.v1.WatchChainResponse
-	(*WatchChainsResponse)(nil),         // 41: cairn.v1.WatchChainsResponse
-	(*GetPaymentResponse)(nil),          // 42: cairn.v1.GetPaymentResponse
-	(*FindBlockResponse)(nil),           // 43: cairn.v1.FindBlockResponse
-	(*StreamStatementResponse)(nil),     // 44: cairn.v1.StreamStatementResponse
-	(*CheckpointChainResponse)(nil),     // 45: cairn.v1.CheckpointChainResponse
-	(*CheckpointPartitionResponse)(nil), // 46: cairn.v1.CheckpointPartitionResponse
-	(*GetNetworkResponse)(nil),          // 47: cairn.v1.GetNetworkResponse
-	(*ListEpochChangesResponse)(nil),    // 48: cairn.v1.ListEpochChangesResponse
-	(*GetStatusResponse)(nil),           // 49: cairn.v1.GetStatusResponse
-	(*StoreReservationsResponse)(nil),   // 50: cairn.v1.StoreReservationsResponse
-	(*GetRecoveryLogResponse)(nil),      // 51: cairn.v1.GetRecoveryLogResponse
+	(*GetBalancesRequest)(nil),          // 4: cairn.v1.GetBalancesRequest
+	(*GetChainRequest)(nil),             // 5: cairn.v1.GetChainRequest
+	(*GetChainsRequest)(nil),            // 6: cairn.v1.GetChainsRequest
+	(*ListChainsRequest)(nil),           // 7: cairn.v1.ListChainsRequest
+	(*GetRecordRequest)(nil),            // 8: cairn.v1.GetRecordRequest
+	(*ListRecordsRequest)(nil),          // 9: cairn.v1.ListRecordsRequest
+	(*ListOutboxRequest)(nil),           // 10: cairn.v1.ListOutboxRequest
+	(*GetChannelsRequest)(nil),          // 11: cairn.v1.GetChannelsRequest
+	(*ListQueueRequest)(nil),            // 12: cairn.v1.ListQueueRequest
+	(*GetBlockRequest)(nil),             // 13: cairn.v1.GetBlockRequest
+	(*StreamBatchesRequest)(nil),        // 14: cairn.v1.StreamBatchesRequest
+	(*WatchChainRequest)(nil),           // 15: cairn.v1.WatchChainRequest
+	(*WatchChainsRequest)(nil),          // 16: cairn.v1.WatchChainsRequest
+	(*GetPaymentRequest)(nil),           // 17: cairn.v1.GetPaymentRequest
+	(*FindBlockRequest)(nil),            // 18: cairn.v1.FindBlockRequest
+	(*StreamStatementRequest)(nil),      // 19: cairn.v1.StreamStatementRequest
+	(*CheckpointChainRequest)(nil),      // 20: cairn.v1.CheckpointChainRequest
+	(*CheckpointPartitionRequest)(nil),  // 21: cairn.v1.CheckpointPartitionRequest
+	(*GetNetworkRequest)(nil),           // 22: cairn.v1.GetNetworkRequest
+	(*ListEpochChangesRequest)(nil),     // 23: cairn.v1.ListEpochChangesRequest
+	(*GetStatusRequest)(nil),            // 24: cairn.v1.GetStatusRequest
+	(*StoreReservationsRequest)(nil),    // 25: cairn.v1.StoreReservationsRequest
+	(*GetRecoveryLogRequest)(nil),       // 26: cairn.v1.GetRecoveryLogRequest
+	(*SubmitResponse)(nil),              // 27: cairn.v1.SubmitResponse
+	(*WaitCreditsResponse)(nil),         // 28: cairn.v1.WaitCreditsResponse
+	(*SubmitStreamResponse)(nil),        // 29: cairn.v1.SubmitStreamResponse
+	(*GetPositionResponse)(nil),         // 30: cairn.v1.GetPositionResponse
+	(*GetBalancesResponse)(nil),         // 31: cairn.v1.GetBalancesResponse
+	(*GetChainResponse)(nil),            // 32: cairn.v1.GetChainResponse
+	(*GetChainsResponse)(nil),           // 33: cairn.v1.GetChainsResponse
+	(*ListChainsResponse)(nil),          // 34: cairn.v1.ListChainsResponse
+	(*GetRecordResponse)(nil),           // 35: cairn.v1.GetRecordResponse
+	(*ListRecordsResponse)(nil),         // 36: cairn.v1.ListRecordsResponse
+	(*ListOutboxResponse)(nil),          // 37: cairn.v1.ListOutboxResponse
+	(*GetChannelsResponse)(nil),         // 38: cairn.v1.GetChannelsResponse
+	(*ListQueueResponse)(nil),           // 39: cairn.v1.ListQueueResponse
+	(*GetBlockResponse)(nil),            // 40: cairn.v1.GetBlockResponse
+	(*StreamBatchesResponse)(nil),       // 41: cairn.v1.StreamBatchesResponse
+	(*WatchChainResponse)(nil),          // 42: cairn.v1.WatchChainResponse
+	(*WatchChainsResponse)(nil),         // 43: cairn.v1.WatchChainsResponse
+	(*GetPaymentResponse)(nil),          // 44: cairn.v1.GetPaymentResponse
+	(*FindBlockResponse)(nil),           // 45: cairn.v1.FindBlockResponse
+	(*StreamStatementResponse)(nil),     // 46: cairn.v1.StreamStatementResponse
+	(*CheckpointChainResponse)(nil),     // 47: cairn.v1.CheckpointChainResponse
+	(*CheckpointPartitionResponse)(nil), // 48: cairn.v1.CheckpointPartitionResponse
+	(*GetNetworkResponse)(nil),          // 49: cairn.v1.GetNetworkResponse
+	(*ListEpochChangesResponse)(nil),    // 50: cairn.v1.ListEpochChangesResponse
+	(*GetStatusResponse)(nil),           // 51: cairn.v1.GetStatusResponse
+	(*StoreReservationsResponse)(nil),   // 52: cairn.v1.StoreReservationsResponse
+	(*GetRecoveryLogResponse)(nil),      // 53: cairn.v1.GetRecoveryLogResponse
 }
 var file_cairn_v1_service_proto_depIdxs = []int32{
 	0,  // 0: cairn.v1.CairnService.Submit:input_type -> cairn.v1.SubmitRequest
 	1,  // 1: cairn.v1.CairnService.WaitCredits:input_type -> cairn.v1.WaitCreditsRequest
 	2,  // 2: cairn.v1.CairnService.SubmitStream:input_type -> cairn.v1.SubmitStreamRequest
 	3,  // 3: cairn.v1.CairnService.GetPosition:input_type -> cairn.v1.GetPositionRequest
-	4,  // 4: cairn.v1.CairnService.GetChain:input_type -> cairn.v1.GetChainRequest
-	5,  // 5: cairn.v1.CairnService.GetChains:input_type -> cairn.v1.GetChainsRequest
-	6,  // 6: cairn.v1.CairnService.ListChains:input_type -> cairn.v1.ListChainsRequest
-	7,  // 7: cairn.v1.CairnService.GetRecord:input_type -> cairn.v1.GetRecordRequest
-	8,  // 8: cairn.v1.CairnService.ListRecords:input_type -> cairn.v1.ListRecordsRequest
-	9,  // 9: cairn.v1.CairnService.ListOutbox:input_type -> cairn.v1.ListOutboxRequest
-	10, // 10: cairn.v1.CairnService.GetChannels:input_type -> cairn.v1.GetChannelsRequest
-	11, // 11: cairn.v1.CairnService.ListQueue:input_type -> cairn.v1.ListQueueRequest
-	12, // 12: cairn.v1.CairnService.GetBlock:input_type -> cairn.v1.GetBlockRequest
-	13, // 13: cairn.v1.CairnService.StreamBatches:input_type -> cairn.v1.StreamBatchesRequest
-	14, // 14: cairn.v1.CairnService.WatchChain:input_type -> cairn.v1.WatchChainRequest
-	15, // 15: cairn.v1.CairnService.WatchChains:input_type -> cairn.v1.WatchChainsRequest
-	16, // 16: cairn.v1.CairnService.GetPayment:input_type -> cairn.v1.GetPaymentRequest
-	17, // 17: cairn.v1.CairnService.FindBlock:input_type -> cairn.v1.FindBlockRequest
-	18, // 18: cairn.v1.CairnService.StreamStatement:input_type -> cairn.v1.StreamStatementRequest
-	19, // 19: cairn.v1.CairnService.CheckpointChain:input_type -> cairn.v1.CheckpointChainRequest
-	20, // 20: cairn.v1.CairnService.CheckpointPartition:input_type -> cairn.v1.CheckpointPartitionRequest
-	21, // 21: cairn.v1.CairnService.GetNetwork:input_type -> cairn.v1.GetNetworkRequest
-	22, // 22: cairn.v1.CairnService.ListEpochChanges:input_type -> cairn.v1.ListEpochChangesRequest
-	23, // 23: cairn.v1.CairnService.GetStatus:input_type -> cairn.v1.GetStatusRequest
-	24, // 24: cairn.v1.CairnService.StoreReservations:input_type -> cairn.v1.StoreReservationsRequest
-	25, // 25: cairn.v1.CairnService.GetRecoveryLog:input_type -> cairn.v1.GetRecoveryLogRequest
-	26, // 26: cairn.v1.CairnService.Submit:output_type -> cairn.v1.SubmitResponse
-	27, // 27: cairn.v1.CairnService.WaitCredits:output_type -> cairn.v1.WaitCreditsResponse
-	28, // 28: cairn.v1.CairnService.SubmitStream:output_type -> cairn.v1.SubmitStreamResponse
-	29, // 29: cairn.v1.CairnService.GetPosition:output_type -> cairn.v1.GetPositionResponse
-	30, // 30: cairn.v1.CairnService.GetChain:output_type -> cairn.v1.GetChainResponse
-	31, // 31: cairn.v1.CairnService.GetChains:output_type -> cairn.v1.GetChainsResponse
-	32, // 32: cairn.v1.CairnService.ListChains:output_type -> cairn.v1.ListChainsResponse
-	33, // 33: cairn.v1.CairnService.GetRecord:output_type -> cairn.v1.GetRecordResponse
-	34, // 34: cairn.v1.CairnService.ListRecords:output_type -> cairn.v1.ListRecordsResponse
-	35, // 35: cairn.v1.CairnService.ListOutbox:output_type -> cairn.v1.ListOutboxResponse
-	36, // 36: cairn.v1.CairnService.GetChannels:output_type -> cairn.v1.GetChannelsResponse
-	37, // 37: cairn.v1.CairnService.ListQueue:output_type -> cairn.v1.ListQueueResponse
-	38, // 38: cairn.v1.CairnService.GetBlock:output_type -> cairn.v1.GetBlockResponse
-	39, // 39: cairn.v1.CairnService.StreamBatches:output_type -> cairn.v1.StreamBatchesResponse
-	40, // 40: cairn.v1.CairnService.WatchChain:output_type -> cairn.v1.WatchChainResponse
-	41, // 41: cairn.v1.CairnService.WatchChains:output_type -> cairn.v1.WatchChainsResponse
-	42, // 42: cairn.v1.CairnService.GetPayment:output_type -> cairn.v1.GetPaymentResponse
-	43, // 43: cairn.v1.CairnService.FindBlock:output_type -> cairn.v1.FindBlockResponse
-	44, // 44: cairn.v1.CairnService.StreamStatement:output_type -> cairn.v1.StreamStatementResponse
-	45, // 45: cairn.v1.CairnService.CheckpointChain:output_type -> cairn.v1.CheckpointChainResponse
-	46, // 46: cairn.v1.CairnService.CheckpointPartition:output_type -> cairn.v1.CheckpointPartitionResponse
-	47, // 47: cairn.v1.CairnService.GetNetwork:output_type -> cairn.v1.GetNetworkResponse
-	48, // 48: cairn.v1.CairnService.ListEpochChanges:output_type -> cairn.v1.ListEpochChangesResponse
-	49, // 49: cairn.v1.CairnService.GetStatus:output_type -> cairn.v1.GetStatusResponse
-	50, // 50: cairn.v1.CairnService.StoreReservations:output_type -> cairn.v1.StoreReservationsResponse
-	51, // 51: cairn.v1.CairnService.GetRecoveryLog:output_type -> cairn.v1.GetRecoveryLogResponse
-	26, // [26:52] is the sub-list for method output_type
-	0,  // [0:26] is the sub-list for method input_type
+	4,  // 4: cairn.v1.CairnService.GetBalances:input_type -> cairn.v1.GetBalancesRequest
+	5,  // 5: cairn.v1.CairnService.GetChain:input_type -> cairn.v1.GetChainRequest
+	6,  // 6: cairn.v1.CairnService.GetChains:input_type -> cairn.v1.GetChainsRequest
+	7,  // 7: cairn.v1.CairnService.ListChains:input_type -> cairn.v1.ListChainsRequest
+	8,  // 8: cairn.v1.CairnService.GetRecord:input_type -> cairn.v1.GetRecordRequest
+	9,  // 9: cairn.v1.CairnService.ListRecords:input_type -> cairn.v1.ListRecordsRequest
+	10, // 10: cairn.v1.CairnService.ListOutbox:input_type -> cairn.v1.ListOutboxRequest
+	11, // 11: cairn.v1.CairnService.GetChannels:input_type -> cairn.v1.GetChannelsRequest
+	12, // 12: cairn.v1.CairnService.ListQueue:input_type -> cairn.v1.ListQueueRequest
+	13, // 13: cairn.v1.CairnService.GetBlock:input_type -> cairn.v1.GetBlockRequest
+	14, // 14: cairn.v1.CairnService.StreamBatches:input_type -> cairn.v1.StreamBatchesRequest
+	15, // 15: cairn.v1.CairnService.WatchChain:input_type -> cairn.v1.WatchChainRequest
+	16, // 16: cairn.v1.CairnService.WatchChains:input_type -> cairn.v1.WatchChainsRequest
+	17, // 17: cairn.v1.CairnService.GetPayment:input_type -> cairn.v1.GetPaymentRequest
+	18, // 18: cairn.v1.CairnService.FindBlock:input_type -> cairn.v1.FindBlockRequest
+	19, // 19: cairn.v1.CairnService.StreamStatement:input_type -> cairn.v1.StreamStatementRequest
+	20, // 20: cairn.v1.CairnService.CheckpointChain:input_type -> cairn.v1.CheckpointChainRequest
+	21, // 21: cairn.v1.CairnService.CheckpointPartition:input_type -> cairn.v1.CheckpointPartitionRequest
+	22, // 22: cairn.v1.CairnService.GetNetwork:input_type -> cairn.v1.GetNetworkRequest
+	23, // 23: cairn.v1.CairnService.ListEpochChanges:input_type -> cairn.v1.ListEpochChangesRequest
+	24, // 24: cairn.v1.CairnService.GetStatus:input_type -> cairn.v1.GetStatusRequest
+	25, // 25: cairn.v1.CairnService.StoreReservations:input_type -> cairn.v1.StoreReservationsRequest
+	26, // 26: cairn.v1.CairnService.GetRecoveryLog:input_type -> cairn.v1.GetRecoveryLogRequest
+	27, // 27: cairn.v1.CairnService.Submit:output_type -> cairn.v1.SubmitResponse
+	28, // 28: cairn.v1.CairnService.WaitCredits:output_type -> cairn.v1.WaitCreditsResponse
+	29, // 29: cairn.v1.CairnService.SubmitStream:output_type -> cairn.v1.SubmitStreamResponse
+	30, // 30: cairn.v1.CairnService.GetPosition:output_type -> cairn.v1.GetPositionResponse
+	31, // 31: cairn.v1.CairnService.GetBalances:output_type -> cairn.v1.GetBalancesResponse
+	32, // 32: cairn.v1.CairnService.GetChain:output_type -> cairn.v1.GetChainResponse
+	33, // 33: cairn.v1.CairnService.GetChains:output_type -> cairn.v1.GetChainsResponse
+	34, // 34: cairn.v1.CairnService.ListChains:output_type -> cairn.v1.ListChainsResponse
+	35, // 35: cairn.v1.CairnService.GetRecord:output_type -> cairn.v1.GetRecordResponse
+	36, // 36: cairn.v1.CairnService.ListRecords:output_type -> cairn.v1.ListRecordsResponse
+	37, // 37: cairn.v1.CairnService.ListOutbox:output_type -> cairn.v1.ListOutboxResponse
+	38, // 38: cairn.v1.CairnService.GetChannels:output_type -> cairn.v1.GetChannelsResponse
+	39, // 39: cairn.v1.CairnService.ListQueue:output_type -> cairn.v1.ListQueueResponse
+	40, // 40: cairn.v1.CairnService.GetBlock:output_type -> cairn.v1.GetBlockResponse
+	41, // 41: cairn.v1.CairnService.StreamBatches:output_type -> cairn.v1.StreamBatchesResponse
+	42, // 42: cairn.v1.CairnService.WatchChain:output_type -> cairn.v1.WatchChainResponse
+	43, // 43: cairn.v1.CairnService.WatchChains:output_type -> cairn.v1.WatchChainsResponse
+	44, // 44: cairn.v1.CairnService.GetPayment:output_type -> cairn.v1.GetPaymentResponse
+	45, // 45: cairn.v1.CairnService.FindBlock:output_type -> cairn.v1.FindBlockResponse
+	46, // 46: cairn.v1.CairnService.StreamStatement:output_type -> cairn.v1.StreamStatementResponse
+	47, // 47: cairn.v1.CairnService.CheckpointChain:output_type -> cairn.v1.CheckpointChainResponse
+	48, // 48: cairn.v1.CairnService.CheckpointPartition:output_type -> cairn.v1.CheckpointPartitionResponse
+	49, // 49: cairn.v1.CairnService.GetNetwork:output_type -> cairn.v1.GetNetworkResponse
+	50, // 50: cairn.v1.CairnService.ListEpochChanges:output_type -> cairn.v1.ListEpochChangesResponse
+	51, // 51: cairn.v1.CairnService.GetStatus:output_type -> cairn.v1.GetStatusResponse
+	52, // 52: cairn.v1.CairnService.StoreReservations:output_type -> cairn.v1.StoreReservationsResponse
+	53, // 53: cairn.v1.CairnService.GetRecoveryLog:output_type -> cairn.v1.GetRecoveryLogResponse
+	27, // [27:54] is the sub-list for method output_type
+	0,  // [0:27] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

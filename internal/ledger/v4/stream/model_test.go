@@ -145,6 +145,9 @@ type recordSource interface {
 func (m *model) requireRecords(t testing.TB, source recordSource, senders []protocol.ChainID) {
 	for _, sender := range senders {
 		require.Equal(t, m.listUnfinished(sender), source.AppendUnfinished(nil, sender), "record of chain %d", sender)
+		if set, isCommitted := source.(*Set); isCommitted {
+			require.Len(t, m.listUnfinished(sender), int(set.CountUnfinished(sender)), "count of chain %d", sender)
+		}
 	}
 }
 

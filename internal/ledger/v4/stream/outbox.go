@@ -63,6 +63,7 @@ func (o *outbox) linkEntry(destination protocol.PartitionID, added entry) entry 
 		o.usedSlotCount++
 	}
 	added.previous = found.sequence
+	o.queues[destination].linkSkip(&added)
 	*found = slot{added.sender, o.queues[destination].end() + 1, destination}
 	return added
 }

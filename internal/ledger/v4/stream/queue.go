@@ -2,6 +2,7 @@ package stream
 
 import (
 	"fmt"
+	"math/bits"
 
 	"github.com/corvane-pay/cairn/internal/multihash"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -30,8 +31,33 @@ type entry struct {
 	// sender is the chain whose unfinished record lists the message, if isInRecord.
 	sender     protocol.ChainID
 	isInRecord bool
+	// ordinal numbers the entries of a sender's list, modulo 2^16. skipDistance is the difference from this entry's sequence to that of
+	// the one countSkipped entries before it, or 0 if that was dropped. As in a Fenwick tree, a list is then counted in few steps.
+	ordinal      uint16
+	skipDistance uint32
 	// previous is the sequence of the sender's previous message in this stream. It may be 0 or acknowledged.
 	previous uint64
+}
+
+// countSkipped returns the lowest set bit of the ordinal, from 1 to 2^16.
+func (e *entry) countSkipped() uint64 { return 1 << bits.TrailingZeros16(e.ordinal) }
+
+// linkSkip sets the ordinal and the skip of added, the next entry of q. It takes one step on average.
+func (q *queue) linkSkip(added *entry) {
+	added.ordinal, added.skipDistance = 1, 0
+	if added.previous <= q.start() {
+		return
+	}
+	added.ordinal = q.entries.At(added.previous-1).ordinal + 1
+	target := added.previous
+	for count := uint64(1); count < added.countSkipped(); {
+		passed := q.entries.At(target - 1)
+		if target -= uint64(passed.skipDistance); passed.skipDistance == 0 || target <= q.start() {
+			return
+		}
+		count += passed.countSkipped()
+	}
+	added.skipDistance = uint32(q.end() + 1 - target)
 }
 
 func (q *queue) start() uint64 { return q.entries.Start() }

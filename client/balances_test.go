@@ -1,0 +1,165 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+const unopenedChain = 999
+
+// balanceNode reports ten times a chain's ID as its balance, and proves nothing.
+type balanceNode struct {
+	discoverableNode
+	committee *protocoltest.Committee
+	height    uint64
+	// alter, if set, changes each response.
+	alter                 func(context.Context, *cairnv1.GetBalancesResponse)
+	callCount, proofCount atomic.Int64
+}
+
+func (n *balanceNode) GetBalances(ctx context.Context, request *cairnv1.GetBalancesRequest) (*cairnv1.GetBalancesResponse, error) {
+	n.callCount.Add(1)
+	header := protocol.Header{Partition: PartitionID(request.Partition), Height: BatchHeight(max(n.height, request.Options.MinBatchHeight))}
+	certificate := codec.Encode(n.committee.CertifyBatch(header, &protocol.Body{}).Certificate)
+	response := &cairnv1.GetBalancesResponse{Position: &cairnv1.Position{BatchHeight: uint64(header.Height), Certificate: certificate}}
+	for _, id := range request.Chains {
+		balance := &cairnv1.Balance{Chain: id, Balance: 10 * id, Height: 1, BatchHeight: 1}
+		if id == unopenedChain {
+			balance = &cairnv1.Balance{Chain: id, Error: cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_UNKNOWN_CHAIN, "scripted")}
+		}
+		response.Balances = append(response.Balances, balance)
+	}
+	if n.alter != nil {
+		n.alter(ctx, response)
+	}
+	return response, nil
+}
+
+func (n *balanceNode) GetChain(context.Context, *cairnv1.GetChainRequest) (*cairnv1.GetChainResponse, error) {
+	n.proofCount.Add(1)
+	return nil, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_STOPPED, "scripted").BuildStatus()
+}
+
+// newBalanceClient returns a client that needs the attestations of both nodes.
+func newBalanceClient(t *testing.T, first, second *balanceNode) *Client {
+	config := newScriptedConfig(t, first)
+	addScriptedMember(t, &config, second)
+	config.TrustNodes, config.Nodes = false, config.Nodes[2:]
+	first.committee = newScriptedCommittee(config.Genesis)
+	second.committee = first.committee
+	return newTestClient(t, config)
+}
+
+func TestBalanceIsAtTheLowerPositionOfTheMembers(t *testing.T) {
+	c := newBalanceClient(t, &balanceNode{height: 5}, &balanceNode{height: 7})
+	balance, err := c.GetBalance(t.Context(), 3, ReadOptions{})
+	require.NoError(t, err)
+	require.EqualValues(t, 30, balance.Amount)
+	require.EqualValues(t, 5, balance.Position.BatchHeight)
+	require.EqualValues(t, 5, c.heights[c.network.PartitionOf(3)].Load(), "the next read must show this batch")
+}
+
+func TestOneMemberCannotFalsifyABalance(t *testing.T) {
+	for name, alter := range map[string]func(*cairnv1.GetBalancesResponse){
+		"amount":       func(r *cairnv1.GetBalancesResponse) { r.Balances[0].Balance++ },
+		"height":       func(r *cairnv1.GetBalancesResponse) { r.Balances[0].Height++ },
+		"other chain":  func(r *cairnv1.GetBalancesResponse) { r.Balances[0].Chain++ },
+		"no balance":   func(r *cairnv1.GetBalancesResponse) { r.Balances = nil },
+		"position":     func(r *cairnv1.GetBalancesResponse) { r.Position.BatchHeight++ },
+		"no position":  func(r *cairnv1.GetBalancesResponse) { r.Position = nil },
+		"empty error":  func(r *cairnv1.GetBalancesResponse) { r.Balances[0].Error = &cairnv1.Error{} },
+		"denied chain": func(r *cairnv1.GetBalancesResponse) { r.Balances[0].Error = cairnv1.ConvertError(ErrUnknownChain) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			faulty := &balanceNode{height: 5, alter: func(_ context.Context, response *cairnv1.GetBalancesResponse) { alter(response) }}
+			_, err := newBalanceClient(t, &balanceNode{height: 5}, faulty).GetBalance(t.Context(), 3, ReadOptions{})
+			require.True(t, cairnv1.ConvertError(err).GetRetryable(), "error: %v", err)
+		})
+	}
+}
+
+func TestConcurrentBalanceReadsShareOneRequestAndFailSeparately(t *testing.T) {
+	const disputedChain = 7
+	first, second := &balanceNode{height: 5}, &balanceNode{height: 5, alter: func(_ context.Context, response *cairnv1.GetBalancesResponse) {
+		for _, balance := range response.Balances {
+			if balance.Chain == disputedChain {
+				balance.Balance++
+			}
+		}
+	}}
+	c := newBalanceClient(t, first, second)
+	// This queue sends nothing until every caller has joined.
+	queue := &balanceQueue{client: c, notify: make(chan struct{}, 1)}
+	var callers sync.WaitGroup
+	const callerCount = 2000
+	for index := range callerCount {
+		callers.Go(func() {
+			id := ChainID(index%500*2 + 1)
+			balance, err := queue.readBalance(t.Context(), id)
+			switch id {
+			case unopenedChain:
+				assert.ErrorIs(t, err, ErrUnknownChain)
+			case disputedChain:
+				assert.ErrorIs(t, err, ErrStopped)
+			default:
+				assert.NoError(t, err)
+				assert.EqualValues(t, 10*id, balance.Amount)
+			}
+		})
+	}
+	waitForQueuedCallers(queue, callerCount)
+	c.tasks.Go(func() { queue.sendReads(c.ctx) })
+	callers.Wait()
+	require.EqualValues(t, 1, first.callCount.Load())
+	require.Positive(t, first.proofCount.Load()+second.proofCount.Load())
+}
+
+func waitForQueuedCallers(queue *balanceQueue, expectedCount int) {
+	for callCount := 0; callCount < expectedCount; time.Sleep(time.Millisecond) {
+		queue.mutex.Lock()
+		callCount = queue.callCount
+		queue.mutex.Unlock()
+	}
+}
+
+func TestAbandonedBalanceReadEndsItsRequestOnly(t *testing.T) {
+	started, ended := make(chan struct{}), make(chan struct{})
+	var isBlocked atomic.Bool
+	paused := &balanceNode{height: 5, alter: func(ctx context.Context, _ *cairnv1.GetBalancesResponse) {
+		if !isBlocked.Swap(true) {
+			close(started)
+			<-ctx.Done()
+			close(ended)
+		}
+	}}
+	c := newBalanceClient(t, &balanceNode{height: 5}, paused)
+	ctx, cancel := context.WithCancel(t.Context())
+	failures := make(chan error, 1)
+	go func() {
+		_, err := c.GetBalance(ctx, 3, ReadOptions{})
+		failures <- err
+	}()
+	<-started
+	balance, err := c.GetBalance(t.Context(), 3, ReadOptions{})
+	require.NoError(t, err, "a read must not join a request that has been sent")
+	require.EqualValues(t, 30, balance.Amount)
+	cancel()
+	require.ErrorIs(t, <-failures, ErrUnavailable)
+	<-ended
+
+	c.Close()
+	_, err = c.GetBalance(t.Context(), 3, ReadOptions{})
+	require.ErrorContains(t, err, errClosed.Error())
+}
