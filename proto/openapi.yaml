@@ -1396,6 +1396,21 @@ components:
           description: |-
             With recipient and without operation_id: why the chain cannot pay recipient now, if
              a node would refuse that transfer with ERROR_REASON_BACKPRESSURE.
+        hasStreams:
+          type: boolean
+          title: has_streams
+          description: |-
+            Always true from version 4 on. Sequence numbers are comparable only between
+             answers that agree in it.
+        convertedMs:
+          type:
+            - integer
+            - string
+          title: converted_ms
+          format: int64
+          description: |-
+            If the partition was upgraded to version 4: the timestamp of its last batch
+             of version 3. No sequence number covers a message from before the upgrade.
       title: ChannelState
       additionalProperties: false
       description: ChannelState answers one ChannelQuery.

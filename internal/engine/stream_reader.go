@@ -60,6 +60,8 @@ type MessageState struct {
 	OldestParked     *protocol.OutboxEntry
 	// Chain has consumed every message of Sender up to Received, and has sent none to Recipient after Sent.
 	Received, Sent protocol.Sequence
+	// ConvertedAt is the timestamp of the partition's last batch of version 3, or 0. No sequence covers a message of that version.
+	ConvertedAt protocol.Timestamp
 
 	// CreditSequence is an upper bound on the sequence with which Chain has sent Leg to Recipient. It may be 0 if it has not.
 	CreditSequence protocol.Sequence

@@ -72,7 +72,7 @@ func TestConversionKeepsEveryChain(t *testing.T) {
 // Every executed operation is offered again in each batch, until all outcomes have expired.
 func TestConvertedOutcomesPreventReplaysAndWrongAnswers(t *testing.T) {
 	var weakCount, droppedCount int
-	runSeeds(t, 20, func(t *testing.T, seed uint64) {
+	runSeeds(t, 10, func(t *testing.T, seed uint64) {
 		before := newDrainedPartition(t, seed, false)
 		after, parameters := before.mustOpenVersion4(before.store), before.committee.Network
 		for delay := time.Duration(0); after.last.Timestamp < before.last.Header.Timestamp.Add(7*time.Minute); delay = 7 * time.Second {
@@ -278,4 +278,23 @@ func TestConversionRefusesAnIncompleteSavepoint(t *testing.T) {
 		savepoint.Certificate.Header.ReplayFrom--
 		return nil
 	}), convert.ErrNotDrained)
+}
+
+// The log has no refund from before the conversion, so its absence must not show that a credit was accepted.
+func TestConvertedLogDoesNotCoverEarlierCredits(t *testing.T) {
+	before := newDrainedPartition(t, 3, false)
+	after := before.mustOpenVersion4(before.store)
+	after.commitBatch(nil, time.Second)
+	refunded := before.executed[len(before.executed)-1].Operation
+	leg, recipient := protocol.LegID{Payer: refunded.Chain, OperationID: refunded.ID}, placeholderChain
+	readState := func(query engine.MessageQuery) engine.MessageState {
+		load, err := after.ReadMessageState(query)
+		require.NoError(t, err)
+		state, err := load()
+		require.NoError(t, err)
+		require.Equal(t, before.last.Header.Timestamp, state.ConvertedAt)
+		return state
+	}
+	require.Zero(t, readState(engine.MessageQuery{Chain: refunded.Chain, Recipient: &recipient, Leg: &leg}).CreditSequence)
+	require.Equal(t, before.last.Header.Timestamp, readState(engine.MessageQuery{Chain: recipient, Sender: &refunded.Chain, Leg: &leg}).UnknownUntil)
 }

@@ -54,9 +54,6 @@ func (s *Server) startWaiters(ctx context.Context, queries []*cairnv1.CreditQuer
 			waiter.resolve(&cairnv1.CreditResult{Error: newRequestError("query %d: operation_id has %d bytes, expected 16", index, size)})
 			continue
 		}
-		if query.Via != nil && *query.Via == query.Payer && s.config.Verifier.LatestEpoch().HasVersion(protocol.Version4) {
-			query.Via = nil // Such a leg goes directly to its recipient.
-		}
 		waiters = append(waiters, waiter)
 	}
 	for id, group := range groupByPartition(s.network, waiters, func(w *creditWaiter) protocol.ChainID { return protocol.ChainID(w.query.Recipient) }) {

@@ -210,29 +210,37 @@ func newExpiryError(network *protocol.Network, sender protocol.ChainID, id proto
 		"chain %d did not execute operation %v, which expired at %v", sender, id, id.Timestamp().Add(network.OperationTTL).Time())
 }
 
-// readReceived returns the sequence up to which the chain has consumed the messages of sender, by b.reader.LastHeight.
-func (b *blockSearch) readReceived(sender protocol.ChainID) (protocol.Sequence, error) {
+// readReceived returns the sequence up to which the chain has consumed the messages of sender, by b.reader.LastHeight,
+// and engine.MessageState.ConvertedAt.
+func (b *blockSearch) readReceived(sender protocol.ChainID) (received protocol.Sequence, convertedAt protocol.Timestamp, err error) {
 	if channels, hasChannels := b.current.(engine.ChannelView); hasChannels {
 		channel, err := channels.ReadChannel(sender)
-		return channel.Received, err
+		return channel.Received, 0, err
 	}
 	load, position, err := readStreams(b.reader.Context, b.partition, newHistoryOptions(uint64(b.reader.LastHeight)),
 		func(streams engine.StreamReader) (func() (engine.MessageState, error), error) {
 			return streams.ReadMessageState(engine.MessageQuery{Chain: b.current.ID(), Sender: &sender})
 		})
 	if err != nil {
-		return 0, err
+		return 0, 0, err
 	}
 	b.reader.LastHeight, b.reader.Readable = protocol.BatchHeight(position.BatchHeight), b.partition.replica.ListReadableRanges()
 	state, err := load()
-	return state.Received, err
+	return state.Received, state.ConvertedAt, err
 }
 
 // findMessage tries the candidates of recent before it scans the history.
 func (b *blockSearch) findMessage(hop receipt.PendingHop, recent *fingerprintRing) error {
-	received, err := b.readReceived(hop.Sender)
-	if err != nil || received < hop.Sequence {
+	received, convertedAt, err := b.readReceived(hop.Sender)
+	if err != nil {
 		return err
+	}
+	end := protocol.Timestamp(math.MaxInt64)
+	if received < hop.Sequence {
+		if convertedAt == 0 || convertedAt < hop.SentAt {
+			return nil
+		}
+		end = convertedAt + 1 // The sequence may be that of a channel, and every channel was drained.
 	}
 	matches := func(message protocol.Message) bool { return message.IsPayment() && receipt.GetHop(&message) == hop.Hop }
 	for height := range recent.iterateCandidates(hop, b.reader.LastHeight) {
@@ -248,7 +256,7 @@ func (b *blockSearch) findMessage(hop receipt.PendingHop, recent *fingerprintRin
 			return nil
 		}
 	}
-	return b.scanPeriod(hop.SentAt, math.MaxInt64, func(entry *history.Entry) bool {
+	return b.scanPeriod(hop.SentAt, end, func(entry *history.Entry) bool {
 		return entry.Direction == history.Incoming && matches(entry.Message)
 	})
 }

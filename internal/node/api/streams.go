@@ -92,6 +92,7 @@ func describeMessageState(state engine.MessageState, congestion error) *cairnv1.
 		Received: uint64(state.Received), Sent: uint64(state.Sent),
 		CreditSequence: uint64(state.CreditSequence), CreditSentMs: int64(state.SendTime),
 		CreditRefunded: state.IsRefunded, LastRefundMs: int64(state.UnknownUntil),
+		HasStreams: true, ConvertedMs: int64(state.ConvertedAt),
 	}
 	if state.OldestParked != nil {
 		described.OldestParked = apiconv.DescribeOutboxEntry(state.OldestParked)

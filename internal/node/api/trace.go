@@ -26,6 +26,16 @@ type traceProgress struct {
 	sendTime protocol.Timestamp
 	// isIndirect reports that one of the lookups so far was. The result is then only a hint.
 	isIndirect bool
+	// hasStreams reports that the latest lookup was of protocol version 4, so that sequence is a position in a stream.
+	hasStreams bool
+}
+
+// findRelay returns nil for a direct credit. From protocol version 4 on, a payer is not its own relay.
+func (p *traceProgress) findRelay(credit *cairnv1.CreditQuery) *uint64 {
+	if p.hasStreams && credit.GetVia() == credit.Payer {
+		return nil
+	}
+	return credit.Via
 }
 
 // creditTracer finds the fate of credits from current state alone. A chain that
@@ -44,7 +54,7 @@ func (t creditTracer) traceCredits(waiters []*creditWaiter, resolve func(*credit
 	for len(waiters) > 0 {
 		lookups := make([]*channelLookup, len(waiters))
 		for index, waiter := range waiters {
-			lookups[index] = &channelLookup{query: buildHopQuery(waiter.query, waiter.progress.hop)}
+			lookups[index] = &channelLookup{query: buildHopQuery(waiter.query, &waiter.progress)}
 		}
 		t.lookUpChannels(lookups)
 		var advanced []*creditWaiter
@@ -54,12 +64,18 @@ func (t creditTracer) traceCredits(waiters []*creditWaiter, resolve func(*credit
 				continue
 			}
 			progress.isIndirect = progress.isIndirect || lookup.isIndirect
+			relay := progress.findRelay(waiter.query)
+			progress.hasStreams = lookup.state.HasStreams
+			if progress.hop == hopPayer && progress.findRelay(waiter.query) != relay {
+				advanced = append(advanced, waiter) // The query has named the wrong recipient.
+				continue
+			}
 			if result := t.findResult(waiter.query, progress, lookup); result != nil {
 				resolve(waiter, result)
 				continue
 			}
 			progress.hop++
-			if waiter.query.Via == nil {
+			if relay == nil {
 				progress.hop = hopRecipient
 			}
 			progress.sequence = lookup.state.CreditSequence
@@ -72,20 +88,28 @@ func (t creditTracer) traceCredits(waiters []*creditWaiter, resolve func(*credit
 
 // hasReachedHop reports whether lookup shows that the credit of waiter has reached its hop.
 func hasReachedHop(waiter *creditWaiter, lookup *channelLookup) bool {
-	progress := &waiter.progress
-	return lookup.hasState() && lookup.state.Received >= progress.sequence &&
-		(progress.hop != hopPayer || lookup.batchHeight >= waiter.query.SentBatchHeight)
+	switch progress := &waiter.progress; {
+	case !lookup.hasState() || progress.hasStreams && !lookup.state.HasStreams:
+		return false
+	case progress.hop == hopPayer:
+		return lookup.batchHeight >= waiter.query.SentBatchHeight
+	case !progress.hasStreams && lookup.state.HasStreams:
+		return true // No message crosses the conversion.
+	default:
+		return lookup.state.Received >= progress.sequence
+	}
 }
 
-func buildHopQuery(credit *cairnv1.CreditQuery, hop traceHop) *cairnv1.ChannelQuery {
+func buildHopQuery(credit *cairnv1.CreditQuery, progress *traceProgress) *cairnv1.ChannelQuery {
+	relay := progress.findRelay(credit)
 	query := &cairnv1.ChannelQuery{OperationId: credit.OperationId, Payer: credit.Payer, Leg: credit.Leg}
-	switch hop {
+	switch progress.hop {
 	case hopPayer:
-		query.Chain, query.Recipient = credit.Payer, cmp.Or(credit.Via, &credit.Recipient)
+		query.Chain, query.Recipient = credit.Payer, cmp.Or(relay, &credit.Recipient)
 	case hopRelay:
 		query.Chain, query.Sender, query.Recipient = *credit.Via, &credit.Payer, &credit.Recipient
 	case hopRecipient:
-		query.Chain, query.Sender = credit.Recipient, cmp.Or(credit.Via, &credit.Payer)
+		query.Chain, query.Sender = credit.Recipient, cmp.Or(relay, &credit.Payer)
 	}
 	return query
 }
@@ -96,6 +120,9 @@ func (t creditTracer) findResult(query *cairnv1.CreditQuery, progress *traceProg
 	hop := progress.hop
 	earliestArrival := max(id.Timestamp().Add(-t.operationTTL), progress.sendTime)
 	switch {
+	case hop == hopPayer && state.CreditSequence == 0 && state.ConvertedMs > 0 && state.ConvertedMs >= int64(earliestArrival):
+		return &cairnv1.CreditResult{Error: cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_OUTCOME_UNKNOWN,
+			"chain %d may have sent leg %d of operation %v before protocol version 4: only its blocks show that", query.Payer, query.Leg, id)}
 	case hop == hopPayer && state.CreditSequence == 0:
 		return &cairnv1.CreditResult{Error: cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_NOT_FOUND,
 			"chain %d has not sent leg %d of operation %v", query.Payer, query.Leg, id)}

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -137,4 +138,48 @@ func TestTraceAgreesWithExecution(t *testing.T) {
 		traceAll()
 		require.Empty(t, waiters)
 	})
+}
+
+// A sequence number of a channel says nothing about a stream, nor the reverse.
+func TestTraceAcrossTheConversion(t *testing.T) {
+	const convertedMs, sentMs = 1 << 40, 1<<40 + 5
+	const account, unknown = cairnv1.ChainKind_CHAIN_KIND_ACCOUNT, "ERROR_REASON_OUTCOME_UNKNOWN"
+	type state = cairnv1.ChannelState
+	converted := func(fields *state) *state {
+		fields.Kind, fields.HasStreams, fields.ConvertedMs, fields.LastRefundMs = account, true, convertedMs, convertedMs
+		return fields
+	}
+	sentAfter := converted(&state{CreditSequence: 2, CreditSentMs: sentMs})
+	for name, test := range map[string]struct {
+		payer, recipient *state
+		via              *uint64
+		expected         string
+	}{
+		"converted outcome":       {payer: converted(&state{}), expected: unknown},
+		"recipient converted":     {payer: &state{CreditSequence: 9}, recipient: converted(&state{}), expected: unknown},
+		"recipient not converted": {payer: sentAfter, recipient: &state{Kind: account, Received: 9}},
+		"in flight":               {payer: sentAfter, recipient: converted(&state{Received: 1})},
+		"consumed":                {payer: sentAfter, recipient: converted(&state{Received: 2}), expected: "STATUS_CREDITED"},
+		"via the payer":           {payer: sentAfter, recipient: converted(&state{Received: 2}), via: new(uint64(payerID)), expected: "STATUS_CREDITED"},
+	} {
+		lookUpChannels := func(lookups []*channelLookup) {
+			switch lookup := lookups[0]; {
+			case lookup.query.Chain == uint64(accountID):
+				lookup.state = test.recipient
+			case lookup.query.GetRecipient() == uint64(accountID):
+				lookup.state = test.payer
+			default:
+				lookup.state = converted(&state{})
+			}
+		}
+		id := protocol.ComposeOperationID(convertedMs-1, [16]byte{})
+		waiter := &creditWaiter{query: &cairnv1.CreditQuery{Payer: uint64(payerID), Recipient: uint64(accountID), Via: test.via, OperationId: id[:]}}
+		var actual string
+		creditTracer{time.Minute, lookUpChannels}.traceCredits([]*creditWaiter{waiter}, func(_ *creditWaiter, result *cairnv1.CreditResult) {
+			if actual = result.Status.String(); result.Error != nil {
+				actual = result.Error.Reason.String()
+			}
+		})
+		require.Equal(t, test.expected, actual, name)
+	}
 }

@@ -1286,7 +1286,13 @@ type ChannelState struct {
 	OldestParked     *OutboxEntry `protobuf:"bytes,16,opt,name=oldest_parked,json=oldestParked,proto3" json:"oldest_parked,omitempty"`
 	// With recipient and without operation_id: why the chain cannot pay recipient now, if
 	// a node would refuse that transfer with ERROR_REASON_BACKPRESSURE.
-	Backpressure  string `protobuf:"bytes,17,opt,name=backpressure,proto3" json:"backpressure,omitempty"`
+	Backpressure string `protobuf:"bytes,17,opt,name=backpressure,proto3" json:"backpressure,omitempty"`
+	// Always true from version 4 on. Sequence numbers are comparable only between
+	// answers that agree in it.
+	HasStreams bool `protobuf:"varint,18,opt,name=has_streams,json=hasStreams,proto3" json:"has_streams,omitempty"`
+	// If the partition was upgraded to version 4: the timestamp of its last batch
+	// of version 3. No sequence number covers a message from before the upgrade.
+	ConvertedMs   int64 `protobuf:"varint,19,opt,name=converted_ms,json=convertedMs,proto3" json:"converted_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1438,6 +1444,20 @@ func (x *ChannelState) GetBackpressure() string {
 		return x.Backpressure
 	}
 	return ""
+}
+
+func (x *ChannelState) GetHasStreams() bool {
+	if x != nil {
+		return x.HasStreams
+	}
+	return false
+}
+
+func (x *ChannelState) GetConvertedMs() int64 {
+	if x != nil {
+		return x.ConvertedMs
+	}
+	return 0
 }
 
 type GetPositionRequest struct {
@@ -1998,7 +2018,7 @@ const file_cairn_v1_read_proto_rawDesc = "" +
 	"\a_senderB\f\n" +
 	"\n" +
 	"_recipientB\x06\n" +
-	"\x04_via\"\xcd\x05\n" +
+	"\x04_via\"\x91\x06\n" +
 	"\fChannelState\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.cairn.v1.ErrorR\x05error\x12'\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x13.cairn.v1.ChainKindR\x04kind\x12$\n" +
@@ -2017,7 +2037,10 @@ const file_cairn_v1_read_proto_rawDesc = "" +
 	"\x0fcredit_refunded\x18\x0e \x01(\bR\x0ecreditRefunded\x12,\n" +
 	"\x12parked_from_sender\x18\x0f \x01(\x04R\x10parkedFromSender\x12:\n" +
 	"\roldest_parked\x18\x10 \x01(\v2\x15.cairn.v1.OutboxEntryR\foldestParked\x12\"\n" +
-	"\fbackpressure\x18\x11 \x01(\tR\fbackpressure\"c\n" +
+	"\fbackpressure\x18\x11 \x01(\tR\fbackpressure\x12\x1f\n" +
+	"\vhas_streams\x18\x12 \x01(\bR\n" +
+	"hasStreams\x12!\n" +
+	"\fconverted_ms\x18\x13 \x01(\x03R\vconvertedMs\"c\n" +
 	"\x12GetPositionRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12/\n" +
 	"\aoptions\x18\x02 \x01(\v2\x15.cairn.v1.ReadOptionsR\aoptions\"}\n" +

@@ -18,7 +18,7 @@ func (p *Partition) ReadMessageState(query engine.MessageQuery) (load func() (en
 	if err := p.chains.checkAvailable(query.Chain); err != nil {
 		return nil, err
 	}
-	state := engine.MessageState{Kind: protocol.ChainPlaceholder, ParkedCount: p.inbox.CountMessages(query.Chain)}
+	state := engine.MessageState{Kind: protocol.ChainPlaceholder, ParkedCount: p.inbox.CountMessages(query.Chain), ConvertedAt: p.state.ConvertedAt}
 	if slot, found := p.chains.table.Find(query.Chain); found {
 		state.Kind = p.chains.table.GetRow(slot).Kind
 	}
@@ -76,7 +76,7 @@ func (p *Partition) locateCredit(query engine.MessageQuery, state *engine.Messag
 	}
 	record, found := p.findLegRecord(v4.OutcomeRefunded, *leg)
 	state.IsRefunded = found && record.Chain == query.Chain
-	state.UnknownUntil = max(p.outcomes.GetState().CoveredFrom-1, 0)
+	state.UnknownUntil = max(p.outcomes.GetState().CoveredFrom-1, p.state.ConvertedAt)
 	return nil
 }
 
