@@ -166,7 +166,8 @@ func (s *Session) runTrial(ctx context.Context, rate float64, duration time.Dura
 		s.monitor.setStopped(pausedNodes, false)
 	}
 	trial.Breakdown = s.finishBreakdown(ctx, endedAt, nil)
-	violation := cmp.Or(backlogError, trial.Load.CheckFailures(), s.checkLatency(trial.Load), s.monitor.takeLapses(), err)
+	s.loadTasks.Wait()
+	violation := cmp.Or(backlogError, trial.Load.CheckFailures(), s.checkLatency(trial.Load), s.readers.takeMissedLimit(), s.monitor.takeLapses(), err)
 	if violation != nil {
 		trial.Violation = violation.Error()
 	}

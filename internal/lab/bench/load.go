@@ -68,7 +68,12 @@ func (s *Session) startLoad(ctx context.Context, rate float64, duration time.Dur
 	observer := &loadObserver{session: s, samplePeriod: int64(rate/creditSampleRate) + 1, tracePeriod: int64(rate/tracedPaymentRate) + 1}
 	observer.lateness.maxCount = int(rate * min(duration, latencyWindow).Seconds() * maxLateShare)
 	options := loadgen.Options{Wait: client.WaitCredited, History: s.history, ReadInterval: loadgen.DefaultReadInterval, Observer: observer}
+	runReaders, err := s.openReaders(s.taskContext, workload, rate)
+	if err != nil {
+		return nil, err
+	}
 	run := loadgen.Start(ctx, s.target, workload, options)
+	s.loadTasks.Go(func() { runReaders(run) })
 	s.loadTasks.Go(func() {
 		repeatUntilDone(run.Done(), forgeryInterval, func() { s.forgeries.submitForgery(s.taskContext, workload) })
 	})

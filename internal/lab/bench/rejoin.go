@@ -98,6 +98,7 @@ func (s *Session) runRejoin(ctx context.Context, options RejoinOptions, result *
 	}
 	run.Stop()
 	result.Load = run.Wait()
+	s.endReaders()
 	for index := range result.Wipes {
 		wipe := &result.Wipes[index]
 		wipe.addLoadReport(result.Load)
@@ -105,7 +106,7 @@ func (s *Session) runRejoin(ctx context.Context, options RejoinOptions, result *
 	}
 	result.Violations = formatErrors(result.Load.CheckFailures())
 	if hasLatencyLimit {
-		result.Violations = append(result.Violations, formatErrors(s.checkLatency(result.Load))...)
+		result.Violations = append(result.Violations, formatErrors(s.checkLatency(result.Load), s.readers.takeMissedLimit())...)
 	}
 	if err != nil {
 		return err

@@ -45,6 +45,8 @@ type Config struct {
 	Timeout time.Duration
 	// Age, if positive, is the duration of load whose state the network is given before the measurement.
 	Age time.Duration
+	// Readers applies to the loads that are measured.
+	Readers ReaderOptions
 	// HistoryPath, if set, is the file that receives the history of all load.
 	HistoryPath string
 	// Progress receives one line per step.
@@ -69,6 +71,7 @@ type Session struct {
 	balances  balanceModel
 	credits   creditSampler
 	forgeries forger
+	readers   readerState
 	records   *recordSampler
 	// tasks observe the network, and loadTasks the current load. stopTasks ends taskContext, in which both make their calls.
 	tasks, loadTasks sync.WaitGroup

@@ -17,6 +17,8 @@ type Verdict struct {
 	// Violations lists the reasons for which they do not.
 	Violations []string `json:"violations"`
 	Checked    Checked  `json:"checked"`
+	// ReaderReport is that of the last measured load.
+	ReaderReport
 	// Diagnostics is too large for a command's output. It belongs in a report file.
 	Diagnostics Diagnostics `json:"-"`
 }
@@ -81,7 +83,8 @@ func (s *Session) beginMeasurement(ctx context.Context) error {
 // network, and runErr is why the run ended early. The error adds every wrong answer to runErr.
 func (s *Session) endMeasurement(ctx context.Context, missedLimits []string, runErr error) (verdict Verdict, err error) {
 	s.loadTasks.Wait()
-	failures := []error{runErr}
+	verdict.ReaderReport = s.readers.latest
+	failures := []error{runErr, s.readers.wrongAnswers.buildError("reads or watched blocks were out of order")}
 	if s.balances != nil {
 		s.printStep("Comparing %d balances", len(s.balances))
 		failures = append(failures, s.forgeries.checkRefusals(), s.credits.checkSamples())

@@ -63,6 +63,7 @@ func addBenchFlags(command *cobra.Command) *benchFlags {
 	flags.IntVar(&b.localnet.CoresPerNode, "cores-per-node", 0, "cores of each node (default twice an equal share of this machine)")
 	flags.Float64Var(&b.config.Profile.Rate, "rate", benchRate, "payments per second")
 	addProfileFlags(flags, &b.config.Profile)
+	addReaderFlags(flags, &b.config.Readers)
 	flags.IntVar(&b.config.ClientCount, "clients", 1, clientsUsage)
 	flags.DurationVar(&b.config.LatencyLimit, "latency-limit", bench.DefaultLatencyLimit, "limit on the settlement p99 of every 10 s window")
 	flags.StringVar(&b.config.HistoryPath, "history", "", "`file` that keeps the history of the load (default a temporary one)")
@@ -88,6 +89,9 @@ func (b *benchFlags) parseFlags() (err error) {
 	}
 	if b.config.Age < 0 {
 		return fmt.Errorf("--age is %s, expected at least 0", b.config.Age)
+	}
+	if err := b.config.Readers.Validate(); err != nil {
+		return err
 	}
 	b.config.Profile.Seed, b.config.Progress = b.localnet.Spec.Seed, b.command.ErrOrStderr()
 	profile := b.config.Profile

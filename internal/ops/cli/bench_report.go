@@ -68,6 +68,7 @@ func (b *benchFlags) printResult(result benchResult, verdict *bench.Verdict) err
 	}
 	return printResult(b.command, result, func(output io.Writer) {
 		result.writeFigures(output)
+		writeReaderReport(output, verdict.ReaderReport)
 		s, checked := result.getSummary(), verdict.Checked
 		fmt.Fprintf(output, "checked\t%d balances, %d credits, %d records of joiners, %d refused forgeries\n",
 			checked.Balances, checked.Credits, checked.JoinerRecords, checked.RefusedForgeries)
