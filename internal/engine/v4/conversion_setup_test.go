@@ -179,7 +179,10 @@ func (p *drainedPartition) commitBatch(requests []engine.Request, delay time.Dur
 	require.NoError(p.t, err)
 	header := protocol.Header{
 		Height: parent.Height + 1, Parent: parent.ComputeHash(), Timestamp: input.Timestamp, BodyHash: execution.Summary.BodyHash,
-		ManifestRoot: execution.ManifestRoot, ReplayFrom: execution.ReplayFrom, SwitchesEpoch: isLast,
+		ManifestRoot: execution.ManifestRoot, ReplayFrom: execution.ReplayFrom, SwitchesEpoch: isLast, Converts: isLast,
+	}
+	if isLast {
+		header.DrainedSince = parent.Timestamp
 	}
 	header.SetVersionFields(epoch, execution.Body, protocol.Salt{})
 	p.last = p.committee.CertifyHeader(header, protocol.PhaseCommit)

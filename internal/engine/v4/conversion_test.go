@@ -37,9 +37,7 @@ func (c *convertedPartition) requireSameChains() {
 		require.Equal(t, fmt.Sprintf("%+v", state.Describe()), fmt.Sprintf("%+v", actual.State()), "chain %d", expected.ID())
 		require.Equal(t, expected.Height(), actual.Height())
 		require.Equal(t, expected.BatchHeight(), actual.BatchHeight())
-		if expected.Height() > 0 {
-			require.Equal(t, expected.BlockHash(), actual.BlockHash())
-		}
+		require.Equal(t, expected.BlockHash(), actual.BlockHash())
 		amount, hour := state.Controls.GetUnpaidBytes()
 		require.Equal(t, v4.HourlyUsage{Amount: amount, Hour: hour}, actual.(*chainVersion).draft.UnpaidBytes)
 		expectedRecords, actualRecords := map[string]string{}, map[string]string{}

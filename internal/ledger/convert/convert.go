@@ -72,6 +72,7 @@ func DeriveState(
 	roots, state.Record = partition.DescribeConverted(parameters, last.Partition, log, last.Timestamp)
 
 	state.Header = *last
+	state.Header.DrainedSince, state.Header.Converts = 0, false
 	state.Header.ProtocolVersion, state.Header.ManifestRoot = protocol.Version4, state.Manifest.Root()
 	state.Header.MessagesRoot, state.Header.StateHash = roots.Streams, roots.State
 	return state, nil
@@ -149,13 +150,10 @@ func (c *converter) convertChain(listed listedChain, scratch *chainOutcomes) err
 	return err
 }
 
-// convertHead keeps the chain's position, so that its next block links to its last one of version 3.
+// convertHead keeps the chain's position, so that its next block links to its last one of version 3, and a watch cursor stays valid.
 func convertHead(head *chain.Head) v4.Snapshot {
 	state, entry := head.GetState(), head.GetEntry()
-	snapshot := v4.Snapshot{Row: v4.Row{Chain: head.Block.Chain}}
-	if entry.Height > 0 {
-		snapshot.Height, snapshot.BatchHeight, snapshot.BlockHash = entry.Height, entry.BatchHeight, entry.BlockHash
-	}
+	snapshot := v4.Snapshot{Row: v4.Row{Chain: head.Block.Chain, Height: entry.Height, BatchHeight: entry.BatchHeight, BlockHash: entry.BlockHash}}
 	snapshot.State = v4.State{Owner: state.Owner, Kind: state.Kind, Balance: state.Balance, HighestID: state.HighestExecutedID}
 	snapshot.UnpaidBytes.Amount, snapshot.UnpaidBytes.Hour = state.Controls.GetUnpaidBytes()
 	extension := v4.Extension{

@@ -99,11 +99,13 @@ func (r *Row) NewCheckpoint(stateHash Hash, unfinished UnfinishedRef) Checkpoint
 	return Checkpoint{r.Chain, r.Height, r.BatchHeight, r.BlockHash, stateHash, unfinished}
 }
 
-// AppendTo implements codec.Encoder. It omits ExtensionHash, and BlockHash at height 0.
+// AppendTo implements codec.Encoder. It omits ExtensionHash.
 func (s *Snapshot) AppendTo(buffer []byte) []byte {
-	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, s.Chain), s.Height)
-	if s.Height > 0 {
-		buffer = append(codec.AppendUvarint(buffer, s.BatchHeight), s.BlockHash[:]...)
+	buffer = codec.AppendUvarint(buffer, s.Chain)
+	if s.Height == 0 && s.BlockHash.IsZero() {
+		buffer = append(buffer, 0)
+	} else {
+		buffer = append(codec.AppendUvarint(codec.AppendUvarint(buffer, s.Height+1), s.BatchHeight), s.BlockHash[:]...)
 	}
 	buffer = s.appendScalars(buffer)
 	if !s.ExtensionHash.IsZero() {
@@ -121,9 +123,11 @@ func (s *Snapshot) AppendTo(buffer []byte) []byte {
 func (s *Snapshot) Decode(reader *codec.Reader) {
 	*s = Snapshot{Unfinished: s.Unfinished[:0]}
 	s.Chain = protocol.ChainID(reader.ReadUvarint())
-	if s.Height = protocol.BlockHeight(reader.ReadUvarint()); s.Height > 0 {
-		s.BatchHeight = protocol.BatchHeight(reader.ReadUvarint())
-		reader.ReadFixed(s.BlockHash[:])
+	if blockCount := protocol.BlockHeight(reader.ReadUvarint()); blockCount > 0 {
+		s.Height, s.BatchHeight = blockCount-1, protocol.BatchHeight(reader.ReadUvarint())
+		if reader.ReadFixed(s.BlockHash[:]); s.Height == 0 && s.BlockHash.IsZero() {
+			reader.Failf("chain %d has an empty block at height 0", s.Chain)
+		}
 	}
 	if s.decodeScalars(reader) {
 		s.Extension = new(Extension)

@@ -112,7 +112,7 @@ func (s *State) ComputeHash(chain protocol.ChainID) Hash {
 type Row struct {
 	State
 	Chain protocol.ChainID
-	// Height, BatchHeight and BlockHash are those of the latest block, or zero at genesis.
+	// Height, BatchHeight and BlockHash are those of the latest block, or zero at a genesis of version 4.
 	Height      protocol.BlockHeight
 	BatchHeight protocol.BatchHeight
 	BlockHash   Hash

@@ -41,8 +41,8 @@ func (c conversionSource) ReadHead(id protocol.ChainID, height protocol.BatchHei
 // convertSavepoint writes the chains of the converted state as the base of s.Rows, and loads that state.
 func (s *Store) convertSavepoint(config partition.Config, stored *storage.Savepoint, runParallel func(int, func(int))) (*State, error) {
 	last := &stored.Certificate.Header
-	if !last.SwitchesEpoch {
-		return nil, fmt.Errorf("%w: batch %d has protocol version %d and does not end its epoch", convert.ErrNotDrained, last.Height, last.GetVersion())
+	if !last.Converts {
+		return nil, fmt.Errorf("%w: batch %d has protocol version %d and is not the last of that version", convert.ErrNotDrained, last.Height, last.GetVersion())
 	}
 	if len(stored.Unsaved) > 0 {
 		return nil, fmt.Errorf("convert chain %d: its checkpoint is %w", stored.Unsaved[0].Chain, storage.ErrNotFound)
