@@ -103,7 +103,7 @@ func (c *Client) verifyChain(ctx context.Context, id ChainID, response *cairnv1.
 	if err != nil {
 		return err
 	}
-	proven := apiconv.DescribeAccount(id, state, stateHash)
+	proven := apiconv.DescribeAccountAt(&certificate.Header, id, state, stateHash)
 	proven.Height, proven.BlockHash, proven.BatchHeight = uint64(block.height), block.hash.String(), uint64(block.batchHeight)
 	proven.CheckpointHeight, proven.OutboxMessages = reported.GetCheckpointHeight(), reported.GetOutboxMessages()
 	normalizeReport(reported, proven)

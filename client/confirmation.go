@@ -61,10 +61,7 @@ type partitionGroups struct{ sent, credited openGroup }
 // confirmAnswer returns what f+1 validators agree on.
 func (s *submission) confirmAnswer(joinsGroup bool) (*cairnv1.SubmitResult, error) {
 	creditsFailed := s.answer.Status == cairnv1.Status_STATUS_SENT && s.answer.Error != nil && !s.answer.Error.Is(ErrOutcomeUnknown)
-	own := &confirmation{
-		submission: &cairnv1.Submission{EncodedOperation: s.encoded, SkipRecipientCheck: s.options.SkipRecipientCheck},
-		counts:     map[nodepool.ResultSummary]int{},
-	}
+	own := &confirmation{submission: s.buildRequest(), counts: map[nodepool.ResultSummary]int{}}
 	if s.waitsForCredits() && !creditsFailed {
 		own.submission.Wait = cairnv1.Wait_WAIT_CREDITED
 	}
@@ -92,6 +89,7 @@ func (s *submission) confirmRefusal() (*cairnv1.SubmitResult, error) {
 		unsigned := &confirmation{
 			submission: apiconv.BuildUnsignedSubmission(s.operation, s.options.SkipRecipientCheck), counts: map[nodepool.ResultSummary]int{},
 		}
+		unsigned.submission.IncludePayout = s.needsPayout()
 		if err := s.client.confirmSubmissions(s.ctx, s.client.network.PartitionOf(s.operation.Chain), unsigned); err != nil {
 			return nil, err
 		}
@@ -238,6 +236,7 @@ func (c *Client) repeatSubmissions(ctx context.Context, endpoint *nodepool.Endpo
 func buildAgreedAnswer(summary nodepool.ResultSummary, errorMessage string) *cairnv1.SubmitResult {
 	answer := &cairnv1.SubmitResult{
 		Status: summary.Status, DeclineReason: summary.DeclineReason, BlockHeight: summary.BlockHeight, BatchHeight: summary.BatchHeight,
+		FirstId: summary.FirstID, Payout: summary.DecodePayout(),
 	}
 	if summary.Reason != cairnv1.ErrorReason_ERROR_REASON_UNSPECIFIED {
 		answer.Error = cairnv1.NewError(summary.Reason, "%s", errorMessage).AssumeEarlierAttempt()

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
+	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -16,6 +17,8 @@ import (
 // to read every recipient, and costs a node one search for each.
 type legLookup struct {
 	submission *submission
+	// transfer is the submission's operation and, once its outcome is known, the one that has sent the credits.
+	transfer *Operation
 	// isDenied reports that the credential may not read whole batches.
 	isDenied bool
 	mutex    sync.Mutex
@@ -24,14 +27,17 @@ type legLookup struct {
 }
 
 // isLargeTransfer reports whether a node would take too long to look up all legs of the operation at once.
-func (s *submission) isLargeTransfer() bool { return len(s.operation.Legs) > maxWholeLookupLegs }
+func (s *submission) isLargeTransfer() bool {
+	return s.operation.Kind == protocol.OperationTransfer && len(s.operation.Legs) > maxWholeLookupLegs
+}
 
 // lookUpLegs returns the proven answer. If only its credits are not, it returns an answer with StatusSent and an error.
 func (s *submission) lookUpLegs() (answer *cairnv1.SubmitResult, err error) {
-	lookup := &legLookup{submission: s, credits: map[apiconv.CreditKey]*cairnv1.CreditResult{}}
+	lookup := &legLookup{submission: s, transfer: s.operation, credits: map[apiconv.CreditKey]*cairnv1.CreditResult{}}
 	if answer, err = lookup.findOutcome(); err != nil || answer.Status != cairnv1.Status_STATUS_SENT || !s.waitsForCredits() {
 		return answer, err
 	}
+	lookup.transfer = apiconv.FindTransfer(s.operation, answer)
 	credits := make([]*cairnv1.CreditResult, len(s.operation.Legs))
 	group, ctx := errgroup.WithContext(s.ctx)
 	group.SetLimit(maxConcurrentLegLookups)
@@ -53,7 +59,7 @@ func (s *submission) lookUpLegs() (answer *cairnv1.SubmitResult, err error) {
 
 // fetchLeg returns a payment that has at least the leg with index.
 func (l *legLookup) fetchLeg(index int) (payment *cairnv1.Payment, err error) {
-	c, operation := l.submission.client, l.submission.operation
+	c, operation := l.submission.client, l.transfer
 	err = l.submission.runLookup(metadataTimeout, func(ctx context.Context) error {
 		options := ReceiptOptions{Leg: new(uint32(index)), FirstEpoch: uint64(c.LatestEpoch().Epoch)}
 		response, err := c.GetReceipt(ctx, operation.Chain, operation.ID, options)
@@ -81,7 +87,7 @@ func (l *legLookup) findOutcome() (*cairnv1.SubmitResult, error) {
 		return nil, err
 	}
 	answer := s.describeOutcome(payment)
-	if payment.Digest == "" { // One of several legs does not show the operation's other fields.
+	if payment.Digest == "" { // The leg does not show the operation's other fields.
 		err = s.client.runInSlot(s.ctx, s.client.proofSlots, s.estimateProofBytes(), func(ctx context.Context) error { return s.checkOperationProof(ctx, answer) })
 	} else if payment.Digest != s.operation.ComputeDigest(s.client.network.ID).String() {
 		err = errProvenConflict
@@ -98,7 +104,7 @@ func (l *legLookup) findOutcome() (*cairnv1.SubmitResult, error) {
 
 func (l *legLookup) findCredit(index int) (*cairnv1.CreditResult, error) {
 	s := l.submission
-	key := apiconv.GetCreditKey(apiconv.BuildCreditQuery(s.operation, index, 0))
+	key := apiconv.GetCreditKey(apiconv.BuildCreditQuery(l.transfer, index, 0))
 	l.mutex.Lock()
 	credit, isDenied := l.credits[key], l.isDenied
 	l.mutex.Unlock()
@@ -115,7 +121,7 @@ func (l *legLookup) findCredit(index int) (*cairnv1.CreditResult, error) {
 		}
 	}
 	if credit == nil {
-		return nil, fmt.Errorf("leg %d of operation %v is still in flight", index, s.operation.ID)
+		return nil, fmt.Errorf("leg %d of operation %v is still in flight", index, l.transfer.ID)
 	}
 	if credit.BatchHeight > 0 && !isDenied && s.isLargeTransfer() {
 		l.indexBatch(s.client.network.PartitionOf(key.Recipient), BatchHeight(credit.BatchHeight))
@@ -125,7 +131,7 @@ func (l *legLookup) findCredit(index int) (*cairnv1.CreditResult, error) {
 
 // indexBatch adds the operation's credits in one batch. After a failure, each needs its own lookup.
 func (l *legLookup) indexBatch(partition PartitionID, height BatchHeight) {
-	c, operation := l.submission.client, l.submission.operation
+	c, operation := l.submission.client, l.transfer
 	results, err := shareFetch(l.submission.ctx, c, fmt.Sprintln("batch", partition, height), func(context.Context) (*resultIndex, error) {
 		return c.fetchBatchResults(partition, height)
 	})

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"sync"
 
+	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
 	"github.com/corvane-pay/cairn/internal/clientlib/receipt"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -19,7 +20,7 @@ import (
 // needs the first two from f+1 members. The answer reflects every batch that the client has seen.
 //
 // The response has a Receipt only if one proves the whole payment and reveals no other: that of
-// a transfer with one leg, from protocol version 2 on. GetReceipt covers the other cases.
+// a payment with one leg, from protocol version 2 on. GetReceipt covers the other cases.
 func (c *Client) GetPayment(ctx context.Context, sender ChainID, id OperationID) (*cairnv1.GetPaymentResponse, error) {
 	response, err := c.GetReceipt(ctx, sender, id, ReceiptOptions{})
 	if errors.Is(err, ErrInvalidRequest) || errors.Is(err, ErrPruned) && c.LatestEpoch().Epoch > 0 {
@@ -168,33 +169,46 @@ func VerifyReceipt(genesis *Genesis, trustedEpoch *EpochRecord, proof *cairnv1.R
 	return receipt.Verify(verifier, proof)
 }
 
-// convertPayment returns the answer that payment implies, or nil if the requested wait has not ended.
-func (s *submission) convertPayment(payment *cairnv1.Payment) *cairnv1.SubmitResult {
+// convertPayment returns the answer that payment implies, or nil if the requested wait has not ended. For a repeat, it looks up the first payment.
+func (s *submission) convertPayment(ctx context.Context, payment *cairnv1.Payment) (*cairnv1.SubmitResult, error) {
 	if payment.Digest != s.operation.ComputeDigest(s.client.network.ID).String() {
-		return s.describeConflict(payment.BlockHeight)
+		return s.describeConflict(payment.BlockHeight), nil
 	}
 	answer := s.describeOutcome(payment)
-	switch {
-	case payment.Status == cairnv1.Status_STATUS_DECLINED || !s.waitsForCredits():
-	case payment.Status == cairnv1.Status_STATUS_SENT || len(payment.Legs) != len(s.operation.Legs):
-		return nil
-	default:
-		answer.Status = payment.Status
-		for _, leg := range payment.Legs {
-			answer.Credits = append(answer.Credits, describeCredit(leg))
-		}
+	transfer := apiconv.FindTransfer(s.operation, answer)
+	if payment.Status == cairnv1.Status_STATUS_DECLINED || !s.waitsForCredits() || len(transfer.Legs) == 0 {
+		return answer, nil
 	}
-	return answer
+	if payment.Status == cairnv1.Status_STATUS_REPEATED {
+		first, err := s.client.getPaymentStatus(ctx, transfer.Chain, transfer.ID)
+		if err != nil {
+			return nil, err
+		}
+		payment = first.Payment
+	}
+	if payment.GetStatus() == cairnv1.Status_STATUS_SENT || len(payment.GetLegs()) != len(transfer.Legs) {
+		return nil, nil
+	}
+	answer.Status = payment.Status
+	for _, leg := range payment.Legs {
+		answer.Credits = append(answer.Credits, describeCredit(leg))
+	}
+	return answer, nil
 }
 
-// describeOutcome returns the answer for WaitSent that payment implies.
+// describeOutcome returns the answer before the wait for credits that payment implies.
 func (s *submission) describeOutcome(payment *cairnv1.Payment) *cairnv1.SubmitResult {
 	answer := &cairnv1.SubmitResult{
 		Status: cairnv1.Status_STATUS_SENT, DeclineReason: payment.DeclineReason, BlockHeight: payment.BlockHeight, BatchHeight: payment.BatchHeight,
-		RetryHint: s.answer.RetryHint || s.answer.Status == cairnv1.Status_STATUS_UNSPECIFIED,
+		RetryHint: s.answer.RetryHint || s.answer.Status == cairnv1.Status_STATUS_UNSPECIFIED, FirstId: payment.FirstId,
 	}
 	if payment.Status == cairnv1.Status_STATUS_DECLINED {
 		answer.Status = payment.Status
+	}
+	if s.needsPayout() {
+		for _, leg := range payment.Legs {
+			answer.Payout = append(answer.Payout, &cairnv1.Leg{Recipient: leg.Recipient, Amount: leg.Amount, Via: leg.Via, Reference: leg.Reference})
+		}
 	}
 	return answer
 }

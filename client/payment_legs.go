@@ -25,7 +25,7 @@ func (c *Client) GetSentPayment(ctx context.Context, sender ChainID, id Operatio
 // fetchSentPayment returns what the sender's block proves. It returns ErrInvalidRequest unless one leg has a receipt.
 func (c *Client) fetchSentPayment(ctx context.Context, sender ChainID, id OperationID) (*cairnv1.Payment, error) {
 	first, err := c.fetchPaymentLeg(ctx, sender, id, 0)
-	if err != nil || first.Digest != "" { // Only the receipt of a transfer with one leg has the digest.
+	if err != nil || first.Digest != "" { // Only the receipt of a transfer with one leg and no idempotency key has the digest.
 		return first, err
 	}
 	proof, err := c.GetBlock(ctx, sender, BlockHeight(first.BlockHeight), BatchHeight(first.BatchHeight))

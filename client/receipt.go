@@ -45,7 +45,7 @@ func checkReceiptScope(request *cairnv1.GetPaymentRequest, response *cairnv1.Get
 		return newProofError("receipt has version %d, but disclose_blocks is %t", response.Receipt.Version, request.DiscloseBlocks)
 	}
 	if !request.DiscloseBlocks {
-		if index := response.Payment.Legs[0].Index; index != request.GetLeg() || request.Leg == nil && response.Payment.Digest == "" {
+		if index := response.Payment.Legs[0].Index; index != request.GetLeg() || request.Leg == nil && response.Payment.HasOtherLegs {
 			return newProofError("receipt proves only leg %d, which was not requested", index)
 		}
 	}

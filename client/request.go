@@ -37,13 +37,14 @@ func compareTags(a, b *request) int { return cmp.Compare(a.tag, b.tag) }
 func (r *request) appendTo(message *cairnv1.SubmitStreamRequest) int {
 	s := r.submission
 	if r.leg != wholeOperation {
-		query := apiconv.BuildCreditQuery(s.operation, r.leg, BatchHeight(s.answer.BatchHeight))
+		query := apiconv.BuildCreditQuery(s.getTransfer(), r.leg, BatchHeight(s.answer.BatchHeight))
 		query.Tag, query.Retry = r.tag, s.answer.RetryHint || r.ambiguous
 		message.CreditQueries = append(message.CreditQueries, query)
 		return creditQueryBytes
 	}
-	message.Submissions = append(message.Submissions,
-		&cairnv1.Submission{Tag: r.tag, EncodedOperation: s.encoded, SkipRecipientCheck: s.options.SkipRecipientCheck})
+	submitted := s.buildRequest()
+	submitted.Tag = r.tag
+	message.Submissions = append(message.Submissions, submitted)
 	return len(s.encoded)
 }
 

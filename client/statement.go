@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/sha256"
@@ -26,7 +27,27 @@ type statementStream = connect.ServerStreamForClient[cairnv1.StreamStatementResp
 // the statements of several nodes, or one with the chain's blocks; see docs/reference/api.md#go-client.
 func (c *Client) StreamStatement(ctx context.Context, id ChainID, from, to time.Time, visit func([]*cairnv1.StatementRow) error,
 ) (*cairnv1.StatementPeriod, error) {
-	query := &statementQuery{client: c, chain: id, partition: c.network.PartitionOf(id), fromMs: max(from.UnixMilli(), 0)}
+	return c.StreamStatementRows(ctx, id, StatementOptions{From: from, To: to}, visit)
+}
+
+// StatementOptions selects the rows of a statement.
+type StatementOptions struct {
+	// From and To are the period, as for StreamStatement.
+	From, To time.Time
+	// IncludeEvents adds the rows of controls, holds and repeats, which change no balance.
+	IncludeEvents bool
+	// Reference, unless it is empty, selects only the rows that have exactly it: what the chain has paid or received under that reference.
+	Reference []byte
+}
+
+// StreamStatementRows is StreamStatement for the rows that options select. It verifies in the same way that none is missing.
+func (c *Client) StreamStatementRows(ctx context.Context, id ChainID, options StatementOptions, visit func([]*cairnv1.StatementRow) error,
+) (*cairnv1.StatementPeriod, error) {
+	query := &statementQuery{
+		client: c, chain: id, partition: c.network.PartitionOf(id), fromMs: max(options.From.UnixMilli(), 0),
+		includesEvents: options.IncludeEvents, reference: options.Reference,
+	}
+	to := options.To
 	if !to.IsZero() {
 		query.toMs.Store(max(to.UnixMilli(), 1))
 	}
@@ -57,13 +78,27 @@ type statementQuery struct {
 	chain     ChainID
 	partition PartitionID
 	fromMs    int64
+	// includesEvents and reference are those of the StatementOptions.
+	includesEvents bool
+	reference      []byte
 	// toMs is 0 until a node has chosen the end of an open period, which is at least minToMs.
 	toMs    atomic.Int64
 	minToMs int64
 }
 
 func (q *statementQuery) buildRequest(routing cairnv1.Routing, skipCount int) *cairnv1.StreamStatementRequest {
-	return &cairnv1.StreamStatementRequest{Chain: uint64(q.chain), FromMs: q.fromMs, ToMs: q.toMs.Load(), SkipRows: uint64(skipCount), Routing: routing}
+	return &cairnv1.StreamStatementRequest{
+		Chain: uint64(q.chain), FromMs: q.fromMs, ToMs: q.toMs.Load(), SkipRows: uint64(skipCount), Routing: routing,
+		IncludeEvents: q.includesEvents, Reference: q.reference,
+	}
+}
+
+// checkSelection refuses rows with another reference, which a node of 0e0bb7a sends because it ignores that field.
+func (q *statementQuery) checkSelection(rows []*cairnv1.StatementRow) error {
+	if len(q.reference) > 0 && slices.ContainsFunc(rows, func(row *cairnv1.StatementRow) bool { return !bytes.Equal(row.Reference, q.reference) }) {
+		return newProofError("statement of chain %d has a row with another reference: the node is faulty or of an earlier release", q.chain)
+	}
+	return nil
 }
 
 func (q *statementQuery) streamUnverified(ctx context.Context, visit func([]*cairnv1.StatementRow) error) (period *cairnv1.StatementPeriod, err error) {
@@ -80,6 +115,9 @@ func (q *statementQuery) streamUnverified(ctx context.Context, visit func([]*cai
 				q.client.observeUnnamedBatch(q.chain)
 			}
 			q.toMs.CompareAndSwap(0, period.GetToMs())
+			if err := q.checkSelection(response.Rows); err != nil {
+				return nil, err
+			}
 			rowCount += len(response.Rows)
 			return response.Rows, nil
 		})
@@ -107,8 +145,8 @@ func (d *statementDigest) isEqual(other *statementDigest) bool {
 func hashRows(rows []*cairnv1.StatementRow) Hash {
 	hash := sha256.New()
 	for _, row := range rows {
-		_, _ = fmt.Fprintf(hash, "%d %d %d %d %t %d %d %d %q %d %x\n", row.TimestampMs, row.BlockHeight, row.Kind, row.Counterparty,
-			row.Via != nil, row.GetVia(), row.Amount, row.Balance, row.OperationId, row.Leg, row.Reference)
+		_, _ = fmt.Fprintf(hash, "%d %d %d %d %t %d %d %d %q %d %x %q\n", row.TimestampMs, row.BlockHeight, row.Kind, row.Counterparty,
+			row.Via != nil, row.GetVia(), row.Amount, row.Balance, row.OperationId, row.Leg, row.Reference, row.RelatedId)
 	}
 	return Hash(hash.Sum(nil))
 }
@@ -137,6 +175,9 @@ func (q *statementQuery) readPages(ctx context.Context, endpoint *nodepool.Endpo
 				if expected := q.toMs.Load(); period.ToMs != expected {
 					return fmt.Errorf("%w: %w", nodepool.ErrUnconfirmed, newProofError("statement of chain %d ends at %d ms, expected %d", q.chain, period.ToMs, expected))
 				}
+			}
+			if err := q.checkSelection(response.Rows); err != nil {
+				return fmt.Errorf("%w: %w", nodepool.ErrUnconfirmed, err)
 			}
 			for rows = append(rows, response.Rows...); len(rows) >= statementPageRows; rows = rows[statementPageRows:] {
 				if err := visit(slices.Clip(rows[:statementPageRows])); err != nil {

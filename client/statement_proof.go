@@ -149,14 +149,14 @@ func (q *statementQuery) searchCursor(ctx context.Context, source *PublicKey, hi
 func (q *statementQuery) compareBlocks(ctx context.Context, digest *statementDigest, cursor BatchHeight, state *cairnv1.Chain) error {
 	var rows []*cairnv1.StatementRow
 	var pageHashes []Hash
-	balance := Amount(digest.period.OpeningBalance)
+	balance, request := Amount(digest.period.OpeningBalance), q.buildRequest(0, 0)
 	addBlock := func(proof *BlockProof) {
 		timestamp := proof.Certificate.Header.Timestamp
 		if int64(timestamp) < q.fromMs {
 			return
 		}
 		for row, balanceChange := range apiconv.IterateStatementRows(proof.Block) {
-			if balance += balanceChange; int64(timestamp) >= q.toMs.Load() {
+			if balance += balanceChange; int64(timestamp) >= q.toMs.Load() || !apiconv.IsRowSelected(request, apiconv.IsEvent(row.Kind), row.Reference) {
 				continue
 			}
 			row.TimestampMs, row.Balance = int64(timestamp), uint64(balance)

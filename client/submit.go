@@ -80,7 +80,15 @@ type Result struct {
 	ValidatorKey PublicKey
 	// Credits has one element per leg after a wait for credits.
 	Credits []*cairnv1.CreditResult
+	// FirstID is zero unless an earlier operation has used the idempotency key. This one then had no effect. If their
+	// fields differ, it is declined with "key_conflict". Otherwise Status and Credits are those of operation FirstID.
+	FirstID OperationID
+	// Payout holds what a capture or a closure has paid, after a wait for credits. If that is nothing, Status is StatusSent.
+	Payout []Leg
 }
+
+// IsRepeat reports whether r describes the earlier operation FirstID.
+func (r Result) IsRepeat() bool { return r.FirstID != OperationID{} && r.Status != StatusDeclined }
 
 // Submit executes a signed operation and retries it until it has a result or ctx
 // ends. The Result is valid even with an error. A declined or refunded operation
@@ -139,7 +147,18 @@ type submission struct {
 }
 
 func (s *submission) waitsForCredits() bool {
-	return s.options.Wait == WaitCredited && s.operation.Kind == protocol.OperationTransfer
+	return s.options.Wait == WaitCredited && s.operation.Kind.CanPay()
+}
+
+// needsPayout reports whether the credits to wait for are known only from the answer.
+func (s *submission) needsPayout() bool { return s.waitsForCredits() && s.operation.Kind.HasPayout() }
+
+// getTransfer returns the chain, the ID and the legs of the credits that the answer concerns.
+func (s *submission) getTransfer() *Operation { return apiconv.FindTransfer(s.operation, s.answer) }
+
+// buildRequest returns the API's submission, which does not wait for credits.
+func (s *submission) buildRequest() *cairnv1.Submission {
+	return &cairnv1.Submission{EncodedOperation: s.encoded, SkipRecipientCheck: s.options.SkipRecipientCheck, IncludePayout: s.needsPayout()}
 }
 
 // handleResult takes a node's answer. ambiguous reports an earlier attempt with an unknown effect.
@@ -149,13 +168,15 @@ func (s *submission) handleResult(validator string, validatorKey PublicKey, answ
 		answer = &cairnv1.SubmitResult{Error: answer.Error}
 	case answer.Status != cairnv1.Status_STATUS_SENT && answer.Status != cairnv1.Status_STATUS_DECLINED || len(answer.Credits) > 0:
 		answer = &cairnv1.SubmitResult{Error: newProofError("%s reported the unexpected status %v", validator, answer.Status)}
+	case len(answer.Payout) > protocol.MaxHoldLegs || len(answer.Payout) > 0 && !s.needsPayout():
+		answer = &cairnv1.SubmitResult{Error: newProofError("%s reported an unexpected payout of %d legs", validator, len(answer.Payout))}
 	}
 	// A faulty node can refuse an operation for overload and still submit it.
 	if ambiguous || validator != "" && answer.Error.GetRetryable() && !s.client.config.TrustNodes {
 		answer.Error = answer.Error.AssumeEarlierAttempt()
 	}
 	s.validator, s.validatorKey, s.answer = validator, validatorKey, answer
-	if answer.Status != cairnv1.Status_STATUS_SENT || !s.waitsForCredits() {
+	if answer.Status != cairnv1.Status_STATUS_SENT || !s.waitsForCredits() || len(s.getTransfer().Legs) == 0 {
 		s.finish()
 		return
 	}
@@ -170,7 +191,7 @@ func (s *submission) handleResult(validator string, validatorKey PublicKey, answ
 }
 
 func (s *submission) queryCredits() {
-	legs := s.operation.Legs
+	legs := s.getTransfer().Legs
 	s.creditCount.Store(0)
 	s.answer.Credits = make([]*cairnv1.CreditResult, len(legs))
 	for index := range legs {
@@ -241,8 +262,9 @@ func (s *submission) finish() {
 func (s *submission) reportResult() {
 	c := s.client
 	c.observeHeight(c.network.PartitionOf(s.operation.Chain), s.answer.BatchHeight)
+	legs := s.getTransfer().Legs
 	for leg, credit := range s.answer.Credits {
-		route := &s.operation.Legs[leg]
+		route := &legs[leg]
 		c.observeHeight(c.network.PartitionOf(route.Recipient), credit.BatchHeight)
 		if credit.Error == nil && credit.BatchHeight == 0 {
 			c.observeUnnamedBatch(route.Recipient)
@@ -274,5 +296,6 @@ func (s *submission) buildResult() Result {
 	return Result{
 		Status: status, DeclineReason: answer.DeclineReason, BlockHeight: BlockHeight(answer.BlockHeight),
 		BatchHeight: BatchHeight(answer.BatchHeight), Validator: s.validator, ValidatorKey: s.validatorKey, Credits: answer.Credits,
+		FirstID: apiconv.ParseOptionalID(answer.FirstId), Payout: apiconv.ParseLegs(answer.Payout),
 	}
 }

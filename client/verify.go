@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
+	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -66,7 +68,7 @@ func (s *submission) attemptVerification(retryCount int) (*cairnv1.SubmitResult,
 			return confirmed, err
 		}
 	}
-	if s.answer.Error.Is(ErrExpired) {
+	if s.answer.Error.Is(ErrExpired) || s.answer.Error.Is(ErrHoldNotOpen) {
 		if confirmed, err := s.confirmExpiry(); confirmed != nil || err != nil {
 			return confirmed, err
 		}
@@ -116,8 +118,8 @@ func (s *submission) attemptVerification(retryCount int) (*cairnv1.SubmitResult,
 	return s.confirmAnswer(mayJoinGroup && s.isBlockPruned())
 }
 
-// confirmExpiry asks f+1 validators before any lookup in history, which has no receipt of an expired operation. An outage
-// expires a whole backlog, whose lookups would occupy every slot. It returns nil and no error if history may have the answer.
+// confirmExpiry asks f+1 validators before any lookup in history, which has no receipt of an expired operation or a
+// late capture. An outage expires a whole backlog, whose lookups would occupy every slot. It returns nil and no error if history may have the answer.
 func (s *submission) confirmExpiry() (*cairnv1.SubmitResult, error) {
 	confirmed, err := s.confirmAnswer(true)
 	if errors.Is(err, ErrNotReady) || errors.Is(err, ErrOverloaded) || err == nil && !confirmed.Error.Is(ErrOutcomeUnknown) {
@@ -169,13 +171,13 @@ func (s *submission) lookUpAnswer() (answer *cairnv1.SubmitResult, err error) {
 		err = s.runLookup(metadataTimeout/2, func(ctx context.Context) error {
 			response, err := s.fetchPayment(ctx)
 			if response.GetPayment() != nil {
-				answer = s.convertPayment(response.Payment)
+				answer, err = s.convertPayment(ctx, response.Payment)
 			}
 			return err
 		})
 	}
 	// While the validators remember the outcome, a confirmation costs less.
-	if s.answer.Error.Is(ErrOutcomeUnknown) && (s.isLargeTransfer() || errors.Is(err, ErrPermissionDenied) && len(s.operation.Legs) > 0) {
+	if s.answer.Error.Is(ErrOutcomeUnknown) && (s.isLargeTransfer() || errors.Is(err, ErrPermissionDenied) && s.operation.Kind == protocol.OperationTransfer) {
 		if answer, err = s.lookUpLegs(); answer != nil && err != nil {
 			answer.Error = cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_OUTCOME_UNKNOWN, "not every credit could be proven: %v", err)
 			return answer, nil
@@ -280,8 +282,11 @@ func (s *submission) checkOperationProof(ctx context.Context, answer *cairnv1.Su
 		if certified.executed.Operation.ComputeDigest(networkID) != operation.ComputeDigest(networkID) {
 			return errProvenConflict
 		}
-		reason := apiconv.FormatDeclineReason(certified.executed.Result)
-		if reason == answer.DeclineReason && (reason != "") == (answer.Status == cairnv1.Status_STATUS_DECLINED) {
+		effects := certified.executed.GetEffects()
+		proven := apiconv.DescribeOutcome(certified.executed.Result, effects.FirstID)
+		hasPayout := !s.needsPayout() || bytes.Equal(protocol.AppendLegs(nil, effects.Payout), protocol.AppendLegs(nil, apiconv.ParseLegs(answer.Payout)))
+		if proven.DeclineReason == answer.DeclineReason && proven.FirstId == answer.FirstId && hasPayout &&
+			(proven.DeclineReason != "") == (answer.Status == cairnv1.Status_STATUS_DECLINED) {
 			return nil
 		}
 	}
@@ -293,7 +298,7 @@ func (s *submission) checkCreditProof(ctx context.Context, leg int) error {
 	if credit.BlockHeight == 0 {
 		return newProofError("the credit of leg %d names no block", leg)
 	}
-	key := apiconv.GetCreditKey(apiconv.BuildCreditQuery(s.operation, leg, 0))
+	key := apiconv.GetCreditKey(apiconv.BuildCreditQuery(s.getTransfer(), leg, 0))
 	results, err := s.client.fetchResults(ctx, key.Recipient, BlockHeight(credit.BlockHeight), BatchHeight(credit.BatchHeight))
 	if err == nil && results.credits[key] != (certifiedCredit{BlockHeight(credit.BlockHeight), credit.Status}) {
 		err = newProofError("block %d of chain %d lacks the credit of leg %d", credit.BlockHeight, key.Recipient, leg)

@@ -46,6 +46,8 @@ func (r Result) String() string { return formatEnum(resultNames, r) }
 type ExecutedOperation struct {
 	Operation Operation
 	Result    Result
+	// Effects is nil before Version4, and for an operation that has none.
+	Effects *Effects
 }
 
 // AppendTo implements codec.Encoder.

@@ -1,7 +1,7 @@
 package protocol
 
 // FindFirstPaid returns the index in b.Outgoing of the first credit of the block's
-// own transfers. Those follow every message that was forwarded or refunded.
+// own operations. Those follow every message that was forwarded or refunded.
 func (b *Block) FindFirstPaid() int {
 	legCount, first := 0, len(b.Outgoing)
 	for index := range b.Operations {
@@ -20,5 +20,5 @@ func (e *ExecutedOperation) CountSentLegs() int {
 	if e.Result != ResultApplied {
 		return 0
 	}
-	return len(e.Operation.Legs)
+	return len(e.GetLegs())
 }

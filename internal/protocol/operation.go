@@ -253,6 +253,25 @@ func (o *Operation) DecodeWithoutChain(reader *codec.Reader, legs *codec.Arena[L
 	reader.ReadFixed(o.Signature[:])
 }
 
+// CountEncodedLegs returns the number of legs that an operation in canonical encoding declares. It reads only its start.
+func CountEncodedLegs(encoded []byte) int {
+	if len(encoded) == 0 {
+		return 0
+	}
+	reader := codec.NewReader(encoded)
+	reader.ReadUvarint()
+	reader.ReadRaw(len(OperationID{}))
+	kind := reader.ReadUint8()
+	if kind == prefixIdempotency {
+		readIdempotency(reader)
+		kind = reader.ReadUint8()
+	}
+	if OperationKind(kind) != OperationTransfer && OperationKind(kind) != OperationCreateHold {
+		return 0
+	}
+	return reader.ReadCount(MaxLegs)
+}
+
 // EncodedSize returns an upper bound on the length of the encoding.
 func (o *Operation) EncodedSize() int {
 	const fixedBytes, legBytes = 128, 33

@@ -31,15 +31,29 @@ func (m *Message) GetLegID() LegID { return LegID{m.Payer, m.OperationID, m.Leg}
 // PaymentEntry is what one block did with one leg. It is a leaf of Header.PaymentsRoot.
 type PaymentEntry struct {
 	LegID LegID
-	Kind  EntryKind
 	// Chain and Height identify the block.
 	Chain  ChainID
 	Height BlockHeight
+	Kind   EntryKind
 
 	// The remaining fields are set only for EntryExecuted.
 	Result    Result
 	IsOnlyLeg bool
+	// Origin is the kind of the operation, or 0 for a transfer without an idempotency key, which its legs determine.
+	Origin OperationKind
+	// RelatedID is that of the captured hold, or of the first operation that Result names. Otherwise it is nil.
+	RelatedID *OperationID
 	Leg       *Leg
+}
+
+// The flags of an entry of kind EntryExecuted. Before Version4, only the first exists.
+const (
+	flagOnlyLeg = 1 << iota
+	flagOrigin
+)
+
+func (e *PaymentEntry) hasRelatedID() bool {
+	return e.Origin == OperationCaptureHold || e.Origin != 0 && e.Result.NamesFirstOperation()
 }
 
 // AppendTo implements codec.Encoder.
@@ -50,7 +64,15 @@ func (e *PaymentEntry) AppendTo(buffer []byte) []byte {
 	if e.Kind != EntryExecuted {
 		return buffer
 	}
-	return e.Leg.AppendTo(codec.AppendBool(append(buffer, byte(e.Result)), e.IsOnlyLeg))
+	buffer = codec.AppendBool(append(buffer, byte(e.Result)), e.IsOnlyLeg)
+	if e.Origin != 0 {
+		buffer[len(buffer)-1] |= flagOrigin
+		buffer = append(buffer, byte(e.Origin))
+	}
+	if e.hasRelatedID() {
+		buffer = append(buffer, e.RelatedID[:]...)
+	}
+	return e.Leg.AppendTo(buffer)
 }
 
 // Decode reads a value written by AppendTo.
@@ -61,12 +83,24 @@ func (e *PaymentEntry) Decode(reader *codec.Reader) {
 	e.Kind = readEnum[EntryKind](reader, entryKindNames)
 	e.Chain = ChainID(reader.ReadUvarint())
 	e.Height = BlockHeight(reader.ReadUvarint())
-	if e.Kind == EntryExecuted {
-		e.Result = readEnum[Result](reader, resultNames)
-		e.IsOnlyLeg = reader.ReadBool()
-		e.Leg = &Leg{}
-		e.Leg.Decode(reader)
+	if e.Kind != EntryExecuted {
+		return
 	}
+	e.Result = readEnum[Result](reader, resultNames)
+	flags := reader.ReadUint8()
+	e.IsOnlyLeg = flags&flagOnlyLeg != 0
+	if flags&flagOrigin != 0 {
+		e.Origin = OperationKind(reader.ReadUint8())
+	}
+	if flags > flagOnlyLeg|flagOrigin || flags&flagOrigin != 0 && !e.Origin.CanPay() {
+		reader.Failf("payment entry has the flags %#x and operation kind %d", flags, e.Origin)
+	}
+	if e.hasRelatedID() {
+		e.RelatedID = new(OperationID)
+		reader.ReadFixed(e.RelatedID[:])
+	}
+	e.Leg = &Leg{}
+	e.Leg.Decode(reader)
 }
 
 // listPayments resets list to the payments of b.
@@ -81,7 +115,7 @@ func (b *Body) listPayments(list *PaymentList, nonce Salt) {
 		block.addConsumedEntries(list)
 		for index := range block.Operations {
 			executed := &block.Operations[index]
-			list.AddLegs(&executed.Operation, executed.Operation.Legs, executed.Result, block.Height)
+			list.AddLegs(&executed.Operation, executed.Operation.Legs, executed.Result, nil, block.Height)
 		}
 	}
 }

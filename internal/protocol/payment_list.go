@@ -30,15 +30,23 @@ func (l *PaymentList) Reset(nonce Salt) {
 func (l *PaymentList) AddEntry(entry PaymentEntry) { l.entries = append(l.entries, entry) }
 
 // AddLegs adds an entry for each of legs, which operation has paid or failed to pay in its chain's block at height.
-func (l *PaymentList) AddLegs(operation *Operation, legs []Leg, result Result, height BlockHeight) {
+// It retains firstID if result names a first operation.
+func (l *PaymentList) AddLegs(operation *Operation, legs []Leg, result Result, firstID *OperationID, height BlockHeight) {
 	if len(legs) > 0 || operation.Kind == OperationTransfer {
 		l.keyMaterial = append(l.keyMaterial, operation.Signature[:saltBytes]...)
 	}
+	entry := PaymentEntry{Kind: EntryExecuted, Chain: operation.Chain, Height: height, Result: result, IsOnlyLeg: len(legs) == 1}
+	if operation.Kind != OperationTransfer || operation.Idempotency != nil {
+		entry.Origin = operation.Kind
+	}
+	if operation.Kind == OperationCaptureHold {
+		entry.RelatedID = &operation.Hold.ID
+	} else if entry.hasRelatedID() {
+		entry.RelatedID = firstID
+	}
 	for index := range legs {
-		l.entries = append(l.entries, PaymentEntry{
-			LegID: LegID{operation.Chain, operation.ID, uint16(index)}, Kind: EntryExecuted,
-			Chain: operation.Chain, Height: height, Result: result, IsOnlyLeg: len(legs) == 1, Leg: &legs[index],
-		})
+		entry.LegID, entry.Leg = LegID{operation.Chain, operation.ID, uint16(index)}, &legs[index]
+		l.entries = append(l.entries, entry)
 	}
 }
 

@@ -30,7 +30,7 @@ func DescribeState(id protocol.ChainID, state chain.State, stateHash protocol.Ha
 	return DescribeAccount(id, state.Describe(), stateHash)
 }
 
-// DescribeAccount is DescribeState for any protocol version.
+// DescribeAccount is DescribeState for the fields that all protocol versions have.
 func DescribeAccount(id protocol.ChainID, state engine.AccountState, stateHash protocol.Hash) *cairnv1.Chain {
 	describeID := func(id *protocol.ChainID) uint64 { return uint64(*id) }
 	return &cairnv1.Chain{
@@ -87,14 +87,21 @@ func DescribeBlock(block *protocol.Block, hash protocol.Hash) *cairnv1.Block {
 		PreviousHash:        block.Previous.String(),
 		PreviousBatchHeight: uint64(block.PreviousBatch),
 		Consumed:            describeAll(block.Consumed, describeMessage),
-		Operations: describeAll(block.Operations, func(executed *protocol.ExecutedOperation) *cairnv1.ExecutedOperation {
-			return &cairnv1.ExecutedOperation{Operation: DescribeOperation(&executed.Operation), DeclineReason: FormatDeclineReason(executed.Result)}
-		}),
-		Outgoing:  describeAll(block.Outgoing, describeMessage),
-		StateHash: block.StateHash.String(),
+		Operations:          describeAll(block.Operations, describeExecuted),
+		Outgoing:            describeAll(block.Outgoing, describeMessage),
+		StateHash:           block.StateHash.String(),
 	}
 	if checkpoint := block.Checkpoint; checkpoint != nil {
 		described.Checkpoint = &cairnv1.Checkpoint{UnfinishedMessages: checkpoint.Unfinished.Count, SnapshotBytes: checkpoint.SnapshotBytes}
+	}
+	return described
+}
+
+func describeExecuted(executed *protocol.ExecutedOperation) *cairnv1.ExecutedOperation {
+	described := &cairnv1.ExecutedOperation{Operation: DescribeOperation(&executed.Operation), DeclineReason: FormatDeclineReason(executed.Result)}
+	if effects := executed.Effects; effects != nil {
+		described.Payout, described.FirstId = DescribeLegs(effects.Payout), FormatOptionalID(effects.FirstID)
+		described.RecoveryTimeMs = int64(effects.RecoveryTime)
 	}
 	return described
 }

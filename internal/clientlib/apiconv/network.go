@@ -10,7 +10,7 @@ import (
 
 // DescribeCommittee converts record to its API form.
 func DescribeCommittee(record *protocol.EpochRecord) *cairnv1.Committee {
-	return &cairnv1.Committee{
+	described := &cairnv1.Committee{
 		Epoch: uint64(record.Epoch),
 		Members: describeAll(record.Members, func(member *protocol.Member) *cairnv1.Member {
 			return &cairnv1.Member{Name: member.Name, Key: member.Key.String()}
@@ -21,6 +21,10 @@ func DescribeCommittee(record *protocol.EpochRecord) *cairnv1.Committee {
 		RegistrarKey:        record.RegistrarKey.String(),
 		ProtocolVersion:     record.ProtocolVersion,
 	}
+	if !record.ControllerKey.IsZero() {
+		described.ControllerKey, described.RecoveryDelayMs = record.ControllerKey.String(), record.GetRecoveryDelay().Milliseconds()
+	}
+	return described
 }
 
 // FormatKeys returns keys in hexadecimal.

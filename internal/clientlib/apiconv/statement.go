@@ -1,11 +1,32 @@
 package apiconv
 
 import (
+	"bytes"
 	"iter"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
+
+var eventKinds = map[protocol.EventKind]cairnv1.EntryKind{
+	protocol.EventFrozen:            cairnv1.EntryKind_ENTRY_KIND_FROZEN,
+	protocol.EventUnfrozen:          cairnv1.EntryKind_ENTRY_KIND_UNFROZEN,
+	protocol.EventRecoveryStarted:   cairnv1.EntryKind_ENTRY_KIND_RECOVERY_STARTED,
+	protocol.EventRecoveryCancelled: cairnv1.EntryKind_ENTRY_KIND_RECOVERY_CANCELLED,
+	protocol.EventClosed:            cairnv1.EntryKind_ENTRY_KIND_CLOSED,
+	protocol.EventHoldCreated:       cairnv1.EntryKind_ENTRY_KIND_HOLD_CREATED,
+	protocol.EventHoldCaptured:      cairnv1.EntryKind_ENTRY_KIND_HOLD_CAPTURED,
+	protocol.EventHoldVoided:        cairnv1.EntryKind_ENTRY_KIND_HOLD_VOIDED,
+	protocol.EventRepeated:          cairnv1.EntryKind_ENTRY_KIND_REPEATED,
+}
+
+// IsEvent reports whether a row of kind changes no balance.
+func IsEvent(kind cairnv1.EntryKind) bool { return kind >= cairnv1.EntryKind_ENTRY_KIND_FROZEN }
+
+// IsRowSelected reports whether the statement that request asks for has a row with these properties.
+func IsRowSelected(request *cairnv1.StreamStatementRequest, isEvent bool, reference []byte) bool {
+	return (!isEvent || request.IncludeEvents) && (len(request.Reference) == 0 || bytes.Equal(reference, request.Reference))
+}
 
 // IterateStatementRows yields the rows of block, without their timestamp and balance, and what each adds to the balance, modulo 2^64.
 func IterateStatementRows(block *protocol.Block) iter.Seq2[*cairnv1.StatementRow, protocol.Amount] {
@@ -21,7 +42,21 @@ func IterateStatementRows(block *protocol.Block) iter.Seq2[*cairnv1.StatementRow
 				return
 			}
 		}
+		for index := range block.Operations {
+			for event, message := range block.Operations[index].IterateEvents {
+				if !yield(DescribeEventRow(block.Height, event, &message), 0) {
+					return
+				}
+			}
+		}
 	}
+}
+
+// DescribeEventRow is DescribeStatementRow for what protocol.ExecutedOperation.IterateEvents yields.
+func DescribeEventRow(height protocol.BlockHeight, event protocol.Event, message *protocol.Message) *cairnv1.StatementRow {
+	row := DescribeStatementRow(height, message, false, true)
+	row.Kind, row.RelatedId = eventKinds[event.Kind], FormatOptionalID(event.RelatedID)
+	return row
 }
 
 // DescribeStatementRow returns the row of message, without its timestamp and balance. isPaid reports a leg of the chain's own transfer.

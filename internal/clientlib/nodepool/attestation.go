@@ -13,6 +13,7 @@ import (
 	"net/http"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
@@ -37,6 +38,9 @@ type ResultSummary struct {
 	// LegStatuses has one byte per credit.
 	LegStatuses string
 	IsIndirect  bool
+	FirstID     string
+	// Payout is the binary encoding of a SubmitResult that has only that field.
+	Payout string
 }
 
 // SummarizeResult returns the summary of result.
@@ -45,10 +49,14 @@ func SummarizeResult(result *cairnv1.SubmitResult) ResultSummary {
 	for leg, credit := range result.Credits {
 		legStatuses[leg], isIndirect = byte(credit.Status), isIndirect || credit.Indirect
 	}
+	var payout []byte
+	if len(result.Payout) > 0 {
+		payout, _ = proto.MarshalOptions{Deterministic: true}.Marshal(&cairnv1.SubmitResult{Payout: result.Payout}) // A leg has no string that could be invalid.
+	}
 	return ResultSummary{
 		Status: result.Status, DeclineReason: result.DeclineReason, BlockHeight: result.BlockHeight, BatchHeight: result.BatchHeight,
 		Reason: result.Error.GetReason(), IsFinal: result.Error.GetEffect() == cairnv1.ErrorEffect_ERROR_EFFECT_FINAL,
-		LegStatuses: string(legStatuses), IsIndirect: isIndirect,
+		LegStatuses: string(legStatuses), IsIndirect: isIndirect, FirstID: result.FirstId, Payout: string(payout),
 	}
 }
 
@@ -64,11 +72,25 @@ func SummarizeBalance(balance *cairnv1.Balance) BalanceSummary {
 	return BalanceSummary{balance.Chain, failure, balance.Balance, balance.Height, balance.BatchHeight}
 }
 
+// DecodePayout returns the legs in s.Payout.
+func (s ResultSummary) DecodePayout() []*cairnv1.Leg {
+	var result cairnv1.SubmitResult
+	_ = proto.Unmarshal([]byte(s.Payout), &result) // SummarizeResult has encoded it.
+	return result.Payout
+}
+
 // transcript hashes the fields of a call on which a caller relies without a proof, one line for each item.
 type transcript struct{ hash hash.Hash }
 
 func (t transcript) writeLine(format string, values ...any) {
 	_, _ = fmt.Fprintf(t.hash, format+"\n", values...)
+}
+
+// writeOptionalLine is for the fields of protocol version 4. Without them, a transcript is that of the earlier releases.
+func (t transcript) writeOptionalLine(isPresent bool, format string, values ...any) {
+	if isPresent {
+		t.writeLine(format, values...)
+	}
 }
 
 // startTranscript returns false for a method without attestations.
@@ -84,6 +106,7 @@ func startTranscript(network protocol.Hash, nonce string, request any) (transcri
 		t.writeLine("Submit %d", request.Routing)
 		for _, submission := range request.Submissions {
 			t.writeLine("submission %x %t %d %t", submission.EncodedOperation, submission.Operation != nil, submission.Wait, submission.SkipRecipientCheck)
+			t.writeOptionalLine(submission.IncludePayout, "payout")
 		}
 	case *cairnv1.GetPaymentRequest:
 		t.writeLine("GetPayment %d %d %q %d", request.Routing, request.GetSender(), request.Id, request.MinBatchHeights)
@@ -111,6 +134,7 @@ func startTranscript(network protocol.Hash, nonce string, request any) (transcri
 		t.writeLine("GetNetwork")
 	case *cairnv1.StreamStatementRequest:
 		t.writeLine("StreamStatement %d %d %d %d %d", request.Routing, request.Chain, request.FromMs, request.ToMs, request.SkipRows)
+		t.writeOptionalLine(request.IncludeEvents || len(request.Reference) > 0, "selection %t %x", request.IncludeEvents, request.Reference)
 	default:
 		return t, false
 	}
@@ -137,6 +161,7 @@ func (t transcript) writeResponse(response any) {
 		for _, result := range response.Results {
 			s := SummarizeResult(result)
 			t.writeLine("result %d %q %d %d %d %t %x %t", s.Status, s.DeclineReason, s.BlockHeight, s.BatchHeight, s.Reason, s.IsFinal, s.LegStatuses, s.IsIndirect)
+			t.writeOptionalLine(s.FirstID != "" || s.Payout != "", "effects %q %x", s.FirstID, s.Payout)
 		}
 	case *cairnv1.GetChainResponse:
 		writeChain(response.Chain)
@@ -174,6 +199,7 @@ func (t transcript) writeResponse(response any) {
 			t.writeLine("state %d %q %d %d %q %d %d %d %d %d", c.Kind, c.Owner, c.Balance, c.BatchHeight, c.StateHash, c.CheckpointHeight,
 				c.OutboxMessages, c.Subscribers, c.SubscriptionPolicy, c.ApprovedSubscribers)
 			t.writeLine("quota %d %d %d", c.Quota.GetRecordBytes(), c.Quota.GetUnpaidBytesPerHour(), c.Quota.GetPlaceholdersPerHour())
+			t.writeAccountRules(c)
 		}
 	case *cairnv1.GetChannelsResponse:
 		t.writeLine("position %d", response.Position.GetBatchHeight())
@@ -190,6 +216,18 @@ func (t transcript) writeResponse(response any) {
 		for _, row := range response.Rows {
 			t.writeLine("row %d %d %d %d %t %d %d %d %q %d %x", row.TimestampMs, row.BlockHeight, row.Kind, row.Counterparty,
 				row.Via != nil, row.GetVia(), row.Amount, row.Balance, row.OperationId, row.Leg, row.Reference)
+			t.writeOptionalLine(row.RelatedId != "", "related %q", row.RelatedId)
+		}
+	}
+}
+
+func (t transcript) writeAccountRules(c *cairnv1.Chain) {
+	t.writeOptionalLine(c.Status != 0 || c.Held != 0 || c.RecoveredOwner != "" || c.RecoveryTimeMs != 0 || c.Quota.GetLiveKeys()|c.Quota.GetHoldBytes() != 0,
+		"rules %d %d %q %d %d %d", c.Status, c.Held, c.RecoveredOwner, c.RecoveryTimeMs, c.Quota.GetLiveKeys(), c.Quota.GetHoldBytes())
+	for _, hold := range c.Holds {
+		t.writeLine("hold %q %d %q", hold.Id, hold.DeadlineMs, hold.Resolver)
+		for _, leg := range hold.Legs {
+			t.writeLine("leg %d %d %t %d %x", leg.Recipient, leg.Amount, leg.Via != nil, leg.GetVia(), leg.Reference)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package receipt
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
@@ -57,25 +58,41 @@ func verifyEntries(verifier *protocol.Verifier, sender protocol.ChainID, id prot
 // describeExecution returns the payment, with one leg and no steps, that proof shows.
 func describeExecution(proof *protocol.EntryProof) *cairnv1.Payment {
 	entry := &proof.Entry
-	operation := &protocol.Operation{Chain: entry.Chain, ID: entry.LegID.OperationID, Kind: protocol.OperationTransfer, Legs: []protocol.Leg{*entry.Leg}}
-	payment := describePayment(operation, entry.Result)
+	operation := protocol.Operation{
+		Chain: entry.Chain, ID: entry.LegID.OperationID, Kind: cmp.Or(entry.Origin, protocol.OperationTransfer), Legs: []protocol.Leg{*entry.Leg},
+	}
+	executed := &protocol.ExecutedOperation{Operation: operation, Result: entry.Result}
+	if entry.Origin == protocol.OperationCaptureHold {
+		executed.Operation.Hold = &protocol.HoldTerms{ID: *entry.RelatedID}
+	} else if entry.RelatedID != nil {
+		executed.Effects = &protocol.Effects{FirstID: *entry.RelatedID}
+	}
+	payment := describePayment(executed, operation.Legs)
 	payment.BlockHeight, payment.BatchHeight, payment.TimestampMs = uint64(entry.Height), uint64(proof.Header.Height), int64(proof.Header.Timestamp)
 	payment.Legs[0].Index = uint32(entry.LegID.Index)
-	if entry.IsOnlyLeg {
+	payment.HasOtherLegs = !entry.IsOnlyLeg
+	if entry.IsOnlyLeg && entry.Origin == 0 {
 		payment.Digest = operation.ComputeDigest(proof.Header.Network).String()
 	}
 	return payment
 }
 
-// describePayment returns the status and the legs of operation just after its execution.
-func describePayment(operation *protocol.Operation, result protocol.Result) *cairnv1.Payment {
+// describePayment returns the operation, with legs, just after its execution.
+func describePayment(executed *protocol.ExecutedOperation, legs []protocol.Leg) *cairnv1.Payment {
+	operation, outcome := &executed.Operation, apiconv.DescribeOutcome(executed.Result, executed.GetEffects().FirstID)
 	payment := &cairnv1.Payment{
-		Sender: uint64(operation.Chain), Id: operation.ID.String(), Status: cairnv1.Status_STATUS_SENT, DeclineReason: apiconv.FormatDeclineReason(result),
+		Sender: uint64(operation.Chain), Id: operation.ID.String(), Kind: apiconv.DescribeOperationKind(operation.Kind),
+		Status: outcome.Status, DeclineReason: outcome.DeclineReason, FirstId: outcome.FirstId,
 	}
-	if payment.DeclineReason != "" {
-		payment.Status = cairnv1.Status_STATUS_DECLINED
+	if executed.Result == protocol.ResultRepeated { // A second receipt must not look like a second payment.
+		payment.Status = cairnv1.Status_STATUS_REPEATED
 	}
-	for index, leg := range apiconv.DescribeOperation(operation).Legs {
+	if operation.Kind == protocol.OperationCreateHold {
+		payment.Hold = apiconv.DescribeHold(v4.NewHold(operation))
+	} else if operation.Kind.IsSignedByResolver() {
+		payment.Hold = &cairnv1.Hold{Id: operation.Hold.ID.String()}
+	}
+	for index, leg := range apiconv.DescribeLegs(legs) {
 		payment.Legs = append(payment.Legs, &cairnv1.PaymentLeg{
 			Index: uint32(index), Recipient: leg.Recipient, Amount: leg.Amount, Via: leg.Via, Reference: leg.Reference, Status: payment.Status,
 		})

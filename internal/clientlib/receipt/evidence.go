@@ -156,17 +156,16 @@ func (e *Evidence) DerivePayment(onlyLeg *uint32) (*cairnv1.Payment, []PendingHo
 	if e.origin == nil {
 		return nil, nil, fmt.Errorf("%w %v of chain %d", ErrNoOperation, e.id, e.sender)
 	}
-	header, operation := &e.origin.Certificate.Header, &e.executed.Operation
-	described := *operation
+	header, legs := &e.origin.Certificate.Header, e.executed.GetLegs()
 	if onlyLeg != nil {
-		if uint64(*onlyLeg) >= uint64(len(operation.Legs)) {
-			return nil, nil, fmt.Errorf("%w %d: operation %v has %d legs, numbered from 0", ErrNoLeg, *onlyLeg, e.id, len(operation.Legs))
+		if uint64(*onlyLeg) >= uint64(len(legs)) {
+			return nil, nil, fmt.Errorf("%w %d: operation %v has %d legs, numbered from 0", ErrNoLeg, *onlyLeg, e.id, len(legs))
 		}
-		described.Legs = operation.Legs[*onlyLeg:][:1]
+		legs = legs[*onlyLeg:][:1]
 	}
-	payment := describePayment(&described, e.executed.Result)
+	payment := describePayment(e.executed, legs)
 	payment.BlockHeight, payment.BatchHeight, payment.TimestampMs = uint64(e.origin.Block.Height), uint64(header.Height), int64(header.Timestamp)
-	payment.Digest = e.digest.String()
+	payment.Digest, payment.HasOtherLegs = e.digest.String(), len(legs) < len(e.executed.GetLegs())
 	if onlyLeg != nil {
 		payment.Legs[0].Index = *onlyLeg
 	}

@@ -20,8 +20,8 @@ const (
 	lookupSuspension = 5 * time.Second
 )
 
-// recipientCache remembers which admission checks need no lookup. An opened chain
-// never closes or changes its kind, so only a relay's backlog expires.
+// recipientCache remembers which admission checks need no lookup. An opened chain never changes
+// its kind, so only a relay's backlog expires. A closed chain passes the check, and refunds the credit.
 type recipientCache struct {
 	mutex            sync.RWMutex
 	opened           map[protocol.ChainID]bool
@@ -69,6 +69,14 @@ func (s *Server) admitSubmissions(ctx context.Context, p *partition, submissions
 	}
 }
 
+// listCheckedLegs returns the legs whose chains must have been opened: those of a transfer or a new hold, or the sweep of a closure.
+func listCheckedLegs(operation *protocol.Operation) []protocol.Leg {
+	if operation.Kind == protocol.OperationCloseChain {
+		return []protocol.Leg{{Recipient: operation.Target}}
+	}
+	return operation.Legs
+}
+
 // listLookups returns what the cache cannot tell about entry. The caller holds the mutex.
 func (c *recipientCache) listLookups(network *protocol.Network, entry *submission, now time.Time) (lookups []*channelLookup) {
 	add := func(id protocol.ChainID, recipient *uint64) {
@@ -81,7 +89,7 @@ func (c *recipientCache) listLookups(network *protocol.Network, entry *submissio
 	if len(entry.operation.Legs) > engine.RelayShare {
 		checkedRelays = map[protocol.ChainID]bool{}
 	}
-	for _, leg := range entry.operation.Legs {
+	for _, leg := range listCheckedLegs(entry.operation) {
 		if !entry.request.SkipRecipientCheck && !c.opened[leg.Recipient] {
 			add(leg.Recipient, nil)
 		}

@@ -158,8 +158,9 @@ func (s *Server) attachProofs(ctx context.Context, request *cairnv1.SubmitReques
 			continue
 		}
 		result.Proof = fetchProof(operation.Chain, result.BlockHeight, result.BatchHeight)
-		for leg, credit := range result.Credits[:min(len(result.Credits), len(operation.Legs))] {
-			credit.Proof = fetchProof(operation.Legs[leg].Recipient, credit.BlockHeight, credit.BatchHeight)
+		legs := apiconv.FindTransfer(operation, result).Legs
+		for leg, credit := range result.Credits[:min(len(result.Credits), len(legs))] {
+			credit.Proof = fetchProof(legs[leg].Recipient, credit.BlockHeight, credit.BatchHeight)
 		}
 	}
 }

@@ -73,7 +73,7 @@ func (p *partition) getChains(ctx context.Context, request *cairnv1.GetChainsReq
 
 func describeChain(view engine.ChainView) *cairnv1.Chain {
 	current := view.Chain
-	described := apiconv.DescribeAccount(current.ID(), current.State(), current.ComputeStateHash())
+	described := apiconv.DescribeAccountAt(&view.Certificate.Header, current.ID(), current.State(), current.ComputeStateHash())
 	described.Height = uint64(current.Height())
 	described.BlockHash = current.BlockHash().String()
 	described.BatchHeight = uint64(current.BatchHeight())

@@ -44,6 +44,8 @@ var errorReasons = []struct {
 	{replica.ErrBackpressure, cairnv1.ErrorReason_ERROR_REASON_BACKPRESSURE},
 	{engine.ErrQuotaExceeded, cairnv1.ErrorReason_ERROR_REASON_QUOTA_EXCEEDED},
 	{replica.ErrExpired, cairnv1.ErrorReason_ERROR_REASON_EXPIRED},
+	{engine.ErrHoldNotOpen, cairnv1.ErrorReason_ERROR_REASON_HOLD_NOT_OPEN},
+	{engine.ErrUnknownHold, cairnv1.ErrorReason_ERROR_REASON_UNKNOWN_HOLD},
 	{replica.ErrConflict, cairnv1.ErrorReason_ERROR_REASON_CONFLICT},
 	{replica.ErrOutcomeUnknown, cairnv1.ErrorReason_ERROR_REASON_OUTCOME_UNKNOWN},
 	{replica.ErrInvalidOperation, cairnv1.ErrorReason_ERROR_REASON_INVALID_REQUEST},

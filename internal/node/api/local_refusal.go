@@ -38,7 +38,8 @@ func (q *itemQueue[T]) addItem(item T) {
 func dependsOnState(failure *cairnv1.Error) bool {
 	switch failure.GetReason() {
 	case cairnv1.ErrorReason_ERROR_REASON_UNKNOWN_RECIPIENT, cairnv1.ErrorReason_ERROR_REASON_UNKNOWN_CHAIN,
-		cairnv1.ErrorReason_ERROR_REASON_INVALID_SIGNATURE, cairnv1.ErrorReason_ERROR_REASON_QUOTA_EXCEEDED:
+		cairnv1.ErrorReason_ERROR_REASON_INVALID_SIGNATURE, cairnv1.ErrorReason_ERROR_REASON_QUOTA_EXCEEDED,
+		cairnv1.ErrorReason_ERROR_REASON_UNKNOWN_HOLD:
 		return true
 	default:
 		return false
@@ -75,7 +76,7 @@ func (s *Server) waitForQuorumHeights(ctx context.Context, submissions []*submis
 		if entry.refusal.GetReason() != cairnv1.ErrorReason_ERROR_REASON_UNKNOWN_RECIPIENT {
 			continue
 		}
-		for _, leg := range entry.operation.Legs {
+		for _, leg := range listCheckedLegs(entry.operation) {
 			partitions[s.network.PartitionOf(leg.Recipient)] = true
 			if leg.HasVia {
 				partitions[s.network.PartitionOf(leg.Via)] = true

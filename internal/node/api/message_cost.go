@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -57,26 +56,12 @@ func estimateRequestBytes(request any, wireBytes int64) (int64, error) {
 	}
 	legCount := 0
 	for _, entry := range submissions {
-		legCount += len(entry.Operation.GetLegs()) + countEncodedLegs(entry.EncodedOperation)
+		legCount += len(entry.Operation.GetLegs()) + protocol.CountEncodedLegs(entry.EncodedOperation)
 	}
 	if legCount > maxRequestElements {
 		return 0, newRequestError("request has %d legs, more than the limit of %d", legCount, maxRequestElements)
 	}
 	return wireBytes + int64((len(submissions)+queryCount)*itemBytes+legCount*legBytes), nil
-}
-
-// countEncodedLegs reads only the start of an operation in canonical encoding.
-func countEncodedLegs(operation []byte) int {
-	if len(operation) == 0 {
-		return 0
-	}
-	reader := codec.NewReader(operation)
-	reader.ReadUvarint()
-	reader.ReadRaw(len(protocol.OperationID{}))
-	if protocol.OperationKind(reader.ReadUint8()) != protocol.OperationTransfer {
-		return 0
-	}
-	return reader.ReadCount(protocol.MaxLegs)
 }
 
 // estimatePageBytes returns what to reserve before the response to request is built.

@@ -14,7 +14,7 @@ const disclosureAdvice = "ask for whole blocks with disclose_blocks (--disclose-
 func (c *proofCollector) proveLeg(ctx context.Context, s *Server, payment *cairnv1.Payment) (entries [][]byte, err error) {
 	switch count := len(payment.Legs); {
 	case count == 0:
-		return nil, newRequestError("operation %s is not a transfer: %s", payment.Id, disclosureAdvice)
+		return nil, newRequestError("operation %s has paid no leg: %s", payment.Id, disclosureAdvice)
 	case count > 1:
 		return nil, newRequestError("payment %s has %d legs and a receipt proves one: set leg (--leg) to its index, from 0", payment.Id, count)
 	}

@@ -34,6 +34,9 @@ func (s *Server) StreamStatement(ctx context.Context, request *cairnv1.StreamSta
 	if request.ToMs != 0 && request.ToMs < request.FromMs {
 		return newRequestError("to_ms %d is before from_ms %d", request.ToMs, request.FromMs)
 	}
+	if size := len(request.Reference); size > protocol.MaxReferenceBytes {
+		return newRequestError("reference has %d bytes, expected at most %d", size, protocol.MaxReferenceBytes)
+	}
 	to := s.locateChain(request.Chain, takeRouting(&request.Routing))
 	writer := &statementWriter{request: request, stream: stream}
 	buildProbe := func() *cairnv1.StreamStatementRequest {
@@ -92,7 +95,7 @@ func (w *statementWriter) writeStatement(ctx context.Context, p *partition) erro
 	err = statement.VisitEntries(protocol.Timestamp(to), func(entry *history.Entry) bool {
 		balance += entry.ComputeBalanceChange()
 		switch {
-		case entry.Direction == history.Executed:
+		case !entry.HasPaymentFields() || !apiconv.IsRowSelected(w.request, entry.Event.Kind != 0, entry.Message.Data):
 		case skipCount > 0:
 			skipCount--
 		default:
@@ -140,7 +143,12 @@ func (p *partition) readClosedPeriod(ctx context.Context, request *cairnv1.Strea
 }
 
 func describeRow(entry *history.Entry, balance protocol.Amount) *cairnv1.StatementRow {
-	row := apiconv.DescribeStatementRow(entry.BlockHeight, &entry.Message, entry.Direction == history.Incoming, entry.Direction == history.Paid)
+	var row *cairnv1.StatementRow
+	if entry.Event.Kind != 0 {
+		row = apiconv.DescribeEventRow(entry.BlockHeight, entry.Event, &entry.Message)
+	} else {
+		row = apiconv.DescribeStatementRow(entry.BlockHeight, &entry.Message, entry.Direction == history.Incoming, entry.Direction == history.Paid)
+	}
 	row.TimestampMs, row.Balance = int64(entry.Timestamp), uint64(balance)
 	return row
 }

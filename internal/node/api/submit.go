@@ -92,9 +92,9 @@ func (s *Server) startSubmissions(ctx context.Context, requests []*cairnv1.Submi
 			result.Tag = request.Tag
 			done(index, result)
 		}
-		waitsForCredits := err == nil && request.Wait == cairnv1.Wait_WAIT_CREDITED && len(operation.Legs) > 0
+		waitsForCredits := err == nil && request.Wait == cairnv1.Wait_WAIT_CREDITED && operation.Kind.CanPay()
 		if waitsForCredits {
-			if legCount += len(operation.Legs); legCount > maxRequestLegs {
+			if legCount += max(len(operation.Legs), 1); legCount > maxRequestLegs {
 				err = fmt.Errorf("request waits for the credits of more than %d legs", maxRequestLegs)
 			}
 		}
@@ -105,7 +105,7 @@ func (s *Server) startSubmissions(ctx context.Context, requests []*cairnv1.Submi
 		entry := &submission{request: request, operation: operation, deliver: finish}
 		if waitsForCredits {
 			// This node waits for the credits even if it forwards the submission.
-			request.Wait = cairnv1.Wait_WAIT_SENT
+			request.Wait, request.IncludePayout = cairnv1.Wait_WAIT_SENT, operation.Kind.HasPayout()
 			entry.deliver = func(result *cairnv1.SubmitResult) { s.waitForLegs(ctx, operation, routing, result, finish) }
 		}
 		submissions = append(submissions, entry)
@@ -144,16 +144,19 @@ func (s *Server) submitLocally(ctx context.Context, p *partition, submissions []
 	for index, entry := range submissions {
 		operations[index] = entry.operation
 	}
-	weakMatches := s.newWeakMatchQueue(ctx, p)
+	weakMatches, payouts := s.newWeakMatchQueue(ctx, p), s.newPayoutQueue(ctx, p)
 	handleResult := func(entry *submission, result replica.Result) {
 		if entry.hasLocalResult.Swap(true) {
 			return
 		}
 		if result.Err == nil {
 			p.floor.raiseTo(uint64(result.Outcome.BatchHeight))
-			if result.MayConflict {
-				weakMatches.addItem(weakMatch{entry, result})
-			} else {
+			switch {
+			case result.MayConflict:
+				weakMatches.addItem(executedSubmission{entry, result})
+			case entry.needsPayout(result):
+				payouts.addItem(executedSubmission{entry, result})
+			default:
 				entry.deliver(describeOutcome(result))
 			}
 			return
@@ -178,16 +181,9 @@ func (s *Server) submitLocally(ctx context.Context, p *partition, submissions []
 }
 
 func describeOutcome(result replica.Result) *cairnv1.SubmitResult {
-	described := &cairnv1.SubmitResult{
-		Status:        cairnv1.Status_STATUS_SENT,
-		DeclineReason: apiconv.FormatDeclineReason(result.Outcome.Result),
-		BlockHeight:   uint64(result.Outcome.BlockHeight),
-		BatchHeight:   uint64(result.Outcome.BatchHeight),
-		RetryHint:     result.Repeated,
-	}
-	if described.DeclineReason != "" {
-		described.Status = cairnv1.Status_STATUS_DECLINED
-	}
+	described := apiconv.DescribeOutcome(result.Outcome.Result, result.Outcome.FirstID)
+	described.BlockHeight, described.BatchHeight = uint64(result.Outcome.BlockHeight), uint64(result.Outcome.BatchHeight)
+	described.RetryHint = result.Repeated || described.FirstId != ""
 	return described
 }
 
@@ -235,13 +231,14 @@ func (s *Server) waitForLegs(ctx context.Context, operation *protocol.Operation,
 	if routing == cairnv1.Routing_ROUTING_LOCAL {
 		routing = cairnv1.Routing_ROUTING_UNSPECIFIED
 	}
-	if result.Status != cairnv1.Status_STATUS_SENT {
+	transfer := apiconv.FindTransfer(operation, result)
+	if result.Status != cairnv1.Status_STATUS_SENT || len(transfer.Legs) == 0 {
 		done(result)
 		return
 	}
-	queries := make([]*cairnv1.CreditQuery, len(operation.Legs))
+	queries := make([]*cairnv1.CreditQuery, len(transfer.Legs))
 	for leg := range queries {
-		queries[leg] = apiconv.BuildCreditQuery(operation, leg, protocol.BatchHeight(result.BatchHeight))
+		queries[leg] = apiconv.BuildCreditQuery(transfer, leg, protocol.BatchHeight(result.BatchHeight))
 		queries[leg].Tag, queries[leg].Retry = uint64(leg), result.RetryHint
 	}
 	result.Credits = make([]*cairnv1.CreditResult, len(queries))

@@ -30,7 +30,7 @@ func TestMatchOfAWeakDigestIsComparedWithTheBlock(t *testing.T) {
 	result := replica.Result{Outcome: engine.Outcome{Result: protocol.ResultApplied, BlockHeight: 1, BatchHeight: 1000}, Repeated: true, MayConflict: true}
 	getAnswer := func(operation protocol.Operation, fetched *protocol.BlockProof, fetchErr error) (answer *cairnv1.SubmitResult) {
 		entry := &submission{operation: &operation, deliver: func(delivered *cairnv1.SubmitResult) { answer = delivered }}
-		f.partition.answerWeakMatches([]weakMatch{{entry, result}}, func(*protocol.Operation) (*protocol.BlockProof, error) { return fetched, fetchErr })
+		f.partition.answerWeakMatches([]executedSubmission{{entry, result}}, func(*protocol.Operation) (*protocol.BlockProof, error) { return fetched, fetchErr })
 		return answer
 	}
 
@@ -51,11 +51,11 @@ func TestLocalSubmissionIsComparedWithTheBlockOfAnotherNode(t *testing.T) {
 	answers := make(chan *cairnv1.SubmitResult, 1)
 	entry := &submission{operation: newTransfer(now, 2), deliver: func(answer *cairnv1.SubmitResult) { answers <- answer }}
 	result := replica.Result{Outcome: engine.Outcome{Result: protocol.ResultApplied, BatchHeight: 100}, MayConflict: true}
-	server.newWeakMatchQueue(t.Context(), newReadFixture(t).partition).addItem(weakMatch{entry, result})
+	server.newWeakMatchQueue(t.Context(), newReadFixture(t).partition).addItem(executedSubmission{entry, result})
 	require.Equal(t, cairnv1.ErrorReason_ERROR_REASON_CONFLICT, (<-answers).Error.GetReason())
 
 	entry.operation = newTransfer(now, 1) // A retry on a restored node returns the first outcome.
-	server.newWeakMatchQueue(t.Context(), newReadFixture(t).partition).addItem(weakMatch{entry, result})
+	server.newWeakMatchQueue(t.Context(), newReadFixture(t).partition).addItem(executedSubmission{entry, result})
 	require.Equal(t, cairnv1.Status_STATUS_SENT, (<-answers).Status)
 }
 
@@ -68,7 +68,7 @@ func TestMatchOfAWeakDigestIsUnknownIfNoNodeHasTheBlock(t *testing.T) {
 	// In versions 1 and 2, this is the result for any operation with the ID and the first 8 digest bytes of an executed one.
 	result := replica.Result{Outcome: engine.Outcome{Result: protocol.ResultApplied, BatchHeight: 100}, Repeated: true, MayConflict: true}
 
-	server.newWeakMatchQueue(t.Context(), newReadFixture(t).partition).addItem(weakMatch{neverExecuted, result})
+	server.newWeakMatchQueue(t.Context(), newReadFixture(t).partition).addItem(executedSubmission{neverExecuted, result})
 
 	require.Equal(t, cairnv1.ErrorReason_ERROR_REASON_OUTCOME_UNKNOWN, (<-answers).Error.GetReason())
 }

@@ -93,7 +93,7 @@ func (b *Body) ListPayments(list *protocol.PaymentList, nonce protocol.Salt) {
 		}
 		for index := range block.Operations {
 			executed := &block.Operations[index]
-			list.AddLegs(&executed.Operation, executed.GetLegs(), executed.Result, block.Height)
+			list.AddLegs(&executed.Operation, executed.GetLegs(), executed.Result, &executed.FirstID, block.Height)
 		}
 	}
 }

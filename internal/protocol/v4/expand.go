@@ -20,12 +20,10 @@ func (b *Block) expandWithOutgoing(outgoing []Message) protocol.Block {
 	}
 	expanded := protocol.Block{
 		Chain: b.Chain, Height: b.Height, Previous: b.Previous, PreviousBatch: b.PreviousBatch, StateHash: b.StateHash,
-		Original: b,
-		Consumed: convertAll(b.Consumed, func(consumed *Consumed) protocol.Message { return consumed.Message.Message }),
-		Outgoing: convertAll(outgoing, func(message *Message) protocol.Message { return message.Message }),
-		Operations: convertAll(b.Operations, func(executed *Executed) protocol.ExecutedOperation {
-			return protocol.ExecutedOperation{Operation: executed.Operation, Result: executed.Result}
-		}),
+		Original:   b,
+		Consumed:   convertAll(b.Consumed, func(consumed *Consumed) protocol.Message { return consumed.Message.Message }),
+		Outgoing:   convertAll(outgoing, func(message *Message) protocol.Message { return message.Message }),
+		Operations: convertAll(b.Operations, (*Executed).expand),
 	}
 	switch b.Checkpoint {
 	case CheckpointFlag:
@@ -33,6 +31,14 @@ func (b *Block) expandWithOutgoing(outgoing []Message) protocol.Block {
 	case CheckpointWithRecord:
 		expanded.Checkpoint = &protocol.Checkpoint{Unfinished: merkle.Ref{Count: b.Unfinished.Count, Hash: b.Unfinished.Root}}
 	case NoCheckpoint:
+	}
+	return expanded
+}
+
+func (e *Executed) expand() protocol.ExecutedOperation {
+	expanded := protocol.ExecutedOperation{Operation: e.Operation, Result: e.Result}
+	if len(e.Payout) > 0 || e.RecoveryTime != 0 || e.Result.NamesFirstOperation() {
+		expanded.Effects = &protocol.Effects{Payout: e.Payout, RecoveryTime: e.RecoveryTime, FirstID: e.FirstID}
 	}
 	return expanded
 }

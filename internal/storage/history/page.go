@@ -27,7 +27,7 @@ const (
 	columnCount
 )
 
-// The flags of a row hold its Direction in the lowest two bits.
+// The flags of a row hold its Direction in the lowest two bits. The highest is flagEvent.
 const (
 	directionMask = 3
 	flagRefund    = 1 << (iota + 1)
@@ -90,7 +90,11 @@ func (e *pageEncoder) addRow(entry *Entry) {
 	}
 	e.columns[columnIDTimes] = binary.AppendVarint(e.columns[columnIDTimes], int64(entry.Timestamp-message.OperationID.Timestamp()))
 	e.columns[columnIDs] = append(e.columns[columnIDs], message.OperationID[idTimeBytes:]...)
-	if entry.Direction != Executed {
+	if entry.Event.Kind != 0 {
+		flags |= flagEvent
+		e.columns[columnOther] = appendEvent(e.columns[columnOther], entry.Event)
+	}
+	if entry.HasPaymentFields() {
 		peer := message.Recipient
 		if entry.Direction == Incoming {
 			peer = message.Sender
@@ -199,7 +203,11 @@ func (d *pageDecoder) nextRow() bool {
 	entry.Direction, *message = Direction(flags&directionMask), protocol.Message{Payer: d.run.chain}
 	binary.BigEndian.PutUint64(message.OperationID[:], (uint64(entry.Timestamp)-readSigned(d.columns[columnIDTimes]))<<16)
 	d.columns[columnIDs].ReadFixed(message.OperationID[idTimeBytes:])
-	if entry.Direction == Executed {
+	entry.Event = protocol.Event{}
+	if flags&flagEvent != 0 {
+		entry.Event = readEvent(d.columns[columnOther])
+	}
+	if !entry.HasPaymentFields() {
 		return true
 	}
 	message.Sender, message.Recipient = d.run.chain, protocol.ChainID(d.columns[columnPeers].ReadUvarint())
