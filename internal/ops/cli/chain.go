@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +25,11 @@ func newChainCommand() *cobra.Command {
 		newChainCheckpointCommand(),
 		newChainOpenCommand(),
 		newChainChangeOwnerCommand(),
+		newFreezeCommand("freeze", "Decline a chain's operations while its credits still arrive", client.NewFreeze),
+		newFreezeCommand("unfreeze", "End a freeze", client.NewUnfreeze),
+		newChainRecoverCommand(),
+		newChainCancelRecoveryCommand(),
+		newChainCloseCommand(),
 		newChainRecordCommand(),
 		newChainPublishCommand(),
 		newChainQuotaCommand(),
@@ -76,6 +82,11 @@ type chainReport struct {
 	Kind             string           `json:"kind"`
 	Owner            string           `json:"owner"`
 	Balance          client.Amount    `json:"balance"`
+	Held             client.Amount    `json:"held"`
+	Available        client.Amount    `json:"available"`
+	Status           string           `json:"status"`
+	RecoveredOwner   string           `json:"recovered_owner,omitempty"`
+	RecoveryTime     string           `json:"recovery_time,omitempty"`
 	Height           uint64           `json:"height"`
 	BlockHash        string           `json:"block_hash"`
 	StateHash        string           `json:"state_hash"`
@@ -105,6 +116,11 @@ func newChainShowCommand() *cobra.Command {
 			OutboxMessages: state.OutboxMessages,
 			Partition:      position.Partition, BatchHeight: position.BatchHeight, Validator: position.Validator,
 			Stale: position.Stale, AgeMs: position.AgeMs,
+			Held: client.Amount(state.Held), Available: client.Amount(state.Balance - state.Held),
+			Status: apiconv.FormatEnum(cmp.Or(state.Status, cairnv1.ChainStatus_CHAIN_STATUS_ACTIVE), "CHAIN_STATUS_"),
+		}
+		if state.RecoveryTimeMs != 0 {
+			report.RecoveredOwner, report.RecoveryTime = protocol.PublicKeyPrefix+state.RecoveredOwner, formatTimestamp(state.RecoveryTimeMs)
 		}
 		if state.Owner != "" {
 			report.Owner = protocol.PublicKeyPrefix + state.Owner
@@ -116,6 +132,14 @@ func newChainShowCommand() *cobra.Command {
 		return printResult(command, report, func(output io.Writer) {
 			fmt.Fprintf(output, "chain\t%d (%s)\nowner\t%s\n", report.Chain, report.Kind, report.Owner)
 			fmt.Fprintf(output, "balance\t%d (%s)\n", report.Balance, formatAmount(read.Genesis(), state.Balance))
+			if state.Held > 0 {
+				fmt.Fprintf(output, "held\t%d (%s)\n", report.Held, formatAmount(read.Genesis(), state.Held))
+				fmt.Fprintf(output, "available\t%d (%s)\n", report.Available, formatAmount(read.Genesis(), uint64(report.Available)))
+			}
+			fmt.Fprintf(output, "status\t%s\n", report.Status)
+			if report.RecoveryTime != "" {
+				fmt.Fprintf(output, "recovery\t%s becomes the owner at %s\n", report.RecoveredOwner, report.RecoveryTime)
+			}
 			fmt.Fprintf(output, "height\t%d\nstate hash\t%s\n", report.Height, report.StateHash)
 			fmt.Fprintf(output, "checkpoint height\t%d\noutbox messages\t%d\n", report.CheckpointHeight, report.OutboxMessages)
 			fmt.Fprintf(output, "subscribers\t%v\n", report.Subscribers)

@@ -17,6 +17,8 @@ type controlsReport struct {
 	RecordBytes         uint64           `json:"record_bytes,string"`
 	UnpaidBytesPerHour  uint64           `json:"unpaid_bytes_per_hour,string"`
 	PlaceholdersPerHour uint64           `json:"placeholders_per_hour,string"`
+	LiveKeys            uint64           `json:"live_keys,string,omitempty"`
+	HoldBytes           uint64           `json:"hold_bytes,string,omitempty"`
 	SubscriptionPolicy  string           `json:"subscription_policy"`
 	ApprovedSubscribers []client.ChainID `json:"approved_subscribers,omitempty"`
 }
@@ -31,6 +33,7 @@ func newChainControlsCommand() *cobra.Command {
 		quota := response.Chain.GetQuota()
 		report := controlsReport{
 			RecordBytes: quota.GetRecordBytes(), UnpaidBytesPerHour: quota.GetUnpaidBytesPerHour(), PlaceholdersPerHour: quota.GetPlaceholdersPerHour(),
+			LiveKeys: quota.GetLiveKeys(), HoldBytes: quota.GetHoldBytes(),
 			SubscriptionPolicy: apiconv.FormatEnum(response.Chain.SubscriptionPolicy, "SUBSCRIPTION_POLICY_"),
 		}
 		for _, approved := range response.Chain.ApprovedSubscribers {
@@ -39,6 +42,9 @@ func newChainControlsCommand() *cobra.Command {
 		return printResult(command, report, func(output io.Writer) {
 			fmt.Fprintf(output, "record bytes\t%d\nunpaid bytes per hour\t%d\n", report.RecordBytes, report.UnpaidBytesPerHour)
 			fmt.Fprintf(output, "placeholders per hour\t%d\n", report.PlaceholdersPerHour)
+			if report.LiveKeys > 0 {
+				fmt.Fprintf(output, "live keys\t%d\nhold bytes\t%d\n", report.LiveKeys, report.HoldBytes)
+			}
 			fmt.Fprintf(output, "subscription policy\t%s\napproved subscribers\t%v\n", report.SubscriptionPolicy, report.ApprovedSubscribers)
 		})
 	})
@@ -50,21 +56,27 @@ func newChainQuotaCommand() *cobra.Command {
 		Short: "Change a chain's quotas with the keyring's registrar key; omitted ones stay as they are",
 		Args:  cobra.ExactArgs(1),
 	}
-	var recordBytes, unpaidBytes config.ByteSize
+	var recordBytes, unpaidBytes, holdBytes config.ByteSize
 	command.Flags().TextVar(&recordBytes, "record-bytes", recordBytes, "total `bytes` of the chain's records, such as 64MiB")
 	command.Flags().TextVar(&unpaidBytes, "unpaid-bytes-per-hour", unpaidBytes, "`bytes` of operations that move no money")
-	hideDefaults(command.Flags(), "record-bytes", "unpaid-bytes-per-hour")
+	command.Flags().TextVar(&holdBytes, "hold-bytes", holdBytes, "total `bytes` of the chain's open holds, at most 1MiB")
+	hideDefaults(command.Flags(), "record-bytes", "unpaid-bytes-per-hour", "hold-bytes")
+	liveKeys := addDecimalFlag(command, "live-keys", "`number` of idempotency keys in use at once")
 	placeholders := addDecimalFlag(command, "placeholders-per-hour", "`number` of unopened chains paid and new publishers contacted")
-	command.MarkFlagsOneRequired("record-bytes", "unpaid-bytes-per-hour", "placeholders-per-hour")
+	command.MarkFlagsOneRequired("record-bytes", "unpaid-bytes-per-hour", "placeholders-per-hour", "live-keys", "hold-bytes")
 	addOperationIDFlag(command)
 	return withConnection(command, operationTimeout, func(ctx context.Context, network *connection, arguments []string) error {
 		id, err := parseChainID(arguments[0])
 		if err != nil {
 			return err
 		}
-		quota := client.Quota{RecordBytes: uint64(recordBytes), UnpaidBytesPerHour: uint64(unpaidBytes), PlaceholdersPerHour: uint64(*placeholders)}
+		quota := client.Quota{
+			RecordBytes: uint64(recordBytes), UnpaidBytesPerHour: uint64(unpaidBytes), PlaceholdersPerHour: uint64(*placeholders),
+			LiveKeys: uint64(*liveKeys), HoldBytes: uint64(holdBytes),
+		}
 		for name, limit := range map[string]uint64{
 			"record-bytes": quota.RecordBytes, "unpaid-bytes-per-hour": quota.UnpaidBytesPerHour, "placeholders-per-hour": quota.PlaceholdersPerHour,
+			"live-keys": quota.LiveKeys, "hold-bytes": quota.HoldBytes,
 		} {
 			if command.Flags().Changed(name) && limit == 0 {
 				return fmt.Errorf("--%s is 0, expected at least 1", name)

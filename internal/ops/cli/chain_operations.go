@@ -114,31 +114,45 @@ func addOwnerFlags(command *cobra.Command) *string {
 	return command.Flags().String("owner", "", "the owner's public `key`, as keygen prints it (default: generate a key and add it to the keyring)")
 }
 
-// resolveNewOwner parses a chain ID and its new owner. Without --owner, it
-// generates a key and makes it durable in the keyring before it returns.
+// resolveNewOwner parses a chain ID and resolves its new owner.
 func (c *connection) resolveNewOwner(ctx context.Context, idText, ownerText string) (id client.ChainID, owner client.PublicKey, err error) {
-	if id, err = parseChainID(idText); err != nil {
-		return id, owner, err
+	if id, err = parseChainID(idText); err == nil {
+		owner, err = c.resolveOwner(ctx, id, ownerText)
+	}
+	return id, owner, err
+}
+
+// resolveOwner parses the value of --owner. Without that flag, it generates
+// a key for chain id and makes it durable in the keyring before it returns.
+func (c *connection) resolveOwner(ctx context.Context, id client.ChainID, ownerText string) (owner client.PublicKey, err error) {
+	if c.command.Flags().Changed("owner") {
+		return c.parsePublicKeyFlag(ctx, "owner", ownerText)
 	}
 	keyring, err := netdir.OpenKeyring(c.directory.Path)
 	if err != nil {
-		return id, owner, err
-	}
-	if c.command.Flags().Changed("owner") {
-		owner, err = protocol.ParsePublicKey(ownerText)
-		if err == nil {
-			err = c.newPrivateKeyDetector(ctx, keyring).checkPublicKey(owner)
-		}
-		if err != nil {
-			return id, owner, fmt.Errorf("--owner: %w", err)
-		}
-		return id, owner, nil
+		return owner, err
 	}
 	key := netdir.GenerateKey()
 	if err := keyring.AddOwnerKeys(netdir.OwnerKey{Chain: id, Key: key}); err != nil {
-		return id, owner, err
+		return owner, err
 	}
 	owner = key.NewSigner().PublicKey()
 	printProgress(c.command, "Added a key to %s. To retry with --id, also pass --owner %v.", netdir.OwnerKeysFile, owner.FormatWithPrefix())
-	return id, owner, nil
+	return owner, nil
+}
+
+// parsePublicKeyFlag parses text, the value of the flag called name. It refuses a private key that it recognizes.
+func (c *connection) parsePublicKeyFlag(ctx context.Context, name, text string) (client.PublicKey, error) {
+	keyring, err := netdir.OpenKeyring(c.directory.Path)
+	if err != nil {
+		return client.PublicKey{}, err
+	}
+	key, err := protocol.ParsePublicKey(text)
+	if err == nil {
+		err = c.newPrivateKeyDetector(ctx, keyring).checkPublicKey(key)
+	}
+	if err != nil {
+		return key, fmt.Errorf("--%s: %w", name, err)
+	}
+	return key, nil
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
+	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -91,8 +92,8 @@ func printBlocks(command *cobra.Command, height uint64, token string, timestamp 
 				fmt.Fprintf(output, "%s received from %d: %s\n", prefix, message.Sender, formatMessage(message))
 			}
 			for _, executed := range block.Operations {
-				fmt.Fprintf(output, "%s executed %s %s: %s\n", prefix, apiconv.FormatEnum(executed.Operation.Kind, "OPERATION_KIND_"),
-					executed.Operation.Id, cmp.Or(executed.DeclineReason, "applied"))
+				fmt.Fprintf(output, "%s executed %s %s: %s%s\n", prefix, apiconv.FormatEnum(executed.Operation.Kind, "OPERATION_KIND_"),
+					executed.Operation.Id, cmp.Or(executed.DeclineReason, "applied"), formatAccountFields(executed))
 			}
 			for _, message := range block.Outgoing {
 				fmt.Fprintf(output, "%s sent to %d: %s\n", prefix, message.Recipient, formatMessage(message))
@@ -104,4 +105,20 @@ func printBlocks(command *cobra.Command, height uint64, token string, timestamp 
 func formatMessage(message *cairnv1.Message) string {
 	return fmt.Sprintf("%s amount=%d payer=%d id=%s data=%q",
 		apiconv.FormatEnum(message.Kind, "MESSAGE_KIND_"), message.Amount, message.Payer, message.OperationId, message.Data)
+}
+
+// formatAccountFields returns what the account rules add to an operation, with a space before each field.
+func formatAccountFields(executed *cairnv1.ExecutedOperation) (text string) {
+	addField := func(isPresent bool, format string, values ...any) {
+		if isPresent {
+			text += " " + fmt.Sprintf(format, values...)
+		}
+	}
+	operation := executed.Operation
+	addField(operation.Hold != "", "hold=%s", operation.Hold)
+	addField(operation.DeadlineMs != 0, "amount=%d deadline=%s", protocol.SumLegs(apiconv.ParseLegs(operation.Legs)), formatTimestamp(operation.DeadlineMs))
+	addField(executed.RecoveryTimeMs != 0, "owner=%s%s from=%s", protocol.PublicKeyPrefix, operation.Owner, formatTimestamp(executed.RecoveryTimeMs))
+	addField(len(operation.IdempotencyKey) > 0, "idempotency_key=%q", operation.IdempotencyKey)
+	addField(executed.FirstId != "", "first_id=%s", executed.FirstId)
+	return text
 }

@@ -102,6 +102,6 @@ func TestFailedLookupIsNeitherAnExpiryNorAnAbsence(t *testing.T) {
 }
 
 func TestExportListsChainsAfterThePeriodHasEnded(t *testing.T) {
-	_, err := exportStatements(t.Context(), connectToLaggingNode(t, &laggingNode{}), time.Time{}, time.UnixMilli(4), t.TempDir())
+	_, err := exportStatements(t.Context(), connectToLaggingNode(t, &laggingNode{}), client.StatementOptions{To: time.UnixMilli(4)}, t.TempDir())
 	require.ErrorContains(t, err, "chain 7:", "the export must request this statement, which the node does not implement")
 }

@@ -28,7 +28,11 @@ type operationReport struct {
 	BatchHeight   uint64               `json:"batch_height,omitempty"`
 	DeclineReason string               `json:"decline_reason,omitempty"`
 	Error         *errorReport         `json:"error,omitempty"`
-	// Legs is set if the transfer was partially refunded.
+	// Repeated reports that the operation had no effect, and that ID and Status are those of an earlier one with its idempotency key.
+	Repeated bool `json:"repeated,omitempty"`
+	// FirstID is that earlier operation after a "key_conflict".
+	FirstID protocol.OperationID `json:"first_id,omitzero"`
+	// Legs is set for a capture, a closure and a partially refunded transfer, after the wait for credits.
 	Legs []legReport `json:"legs,omitempty"`
 }
 
@@ -100,30 +104,35 @@ func (c *connection) submitWithKeys(ctx context.Context, operation *client.Opera
 			break
 		}
 	}
-	report := operationReport{
-		ID: operation.ID, Status: result.Status, Chain: operation.Chain, Height: uint64(result.BlockHeight),
-		BatchHeight: uint64(result.BatchHeight), DeclineReason: result.DeclineReason,
+	if result.IsRepeat() && result.Status == client.StatusSent && errors.Is(err, client.ErrOutcomeUnknown) {
+		printProgress(c.command, "No reachable node has the history that shows whether the first payment was credited or refunded.")
+		err = nil
 	}
+	report := describeResult(operation, result)
 	switch failure := cairnv1.ConvertError(err); {
 	case failure != nil:
 		report.Error = &errorReport{
 			apiconv.FormatEnum(failure.Reason, "ERROR_REASON_"), apiconv.FormatEnum(failure.Effect, "ERROR_EFFECT_"), failure.Retryable, failure.Message,
 		}
-		err = fmt.Errorf("%w (%s)", err, explainEffect(failure, report))
+		err = fmt.Errorf("%w (%s)", err, explainEffect(failure, result.Status, operation.ID))
 		if failure.Is(client.ErrExpired) || failure.Reason == cairnv1.ErrorReason_ERROR_REASON_INVALID_REQUEST {
 			err = errors.Join(err, c.checkLocalClock(ctx, operation.Chain))
 		}
+	case result.DeclineReason == protocol.ResultKeyConflict.String():
+		err = fmt.Errorf("operation %v was declined: %s: operation %v has used the idempotency key with other fields", report.ID, result.DeclineReason, result.FirstID)
 	case result.Status == client.StatusDeclined:
-		err = fmt.Errorf("operation %v was declined: %s", operation.ID, result.DeclineReason)
+		err = fmt.Errorf("operation %v was declined: %s", report.ID, result.DeclineReason)
 	case result.Status == client.StatusRefunded:
-		err = fmt.Errorf("payment %v was refunded: its recipient or relay has not been opened", operation.ID)
+		err = fmt.Errorf("payment %v was refunded: its recipient or relay has not been opened or is closed", report.ID)
 	case result.Status == client.StatusPartiallyRefunded:
-		report.Legs = describeLegs(operation, result)
-		err = fmt.Errorf("payment %v was partially refunded, because a recipient or relay has not been opened: "+
-			"pay only the refunded legs again", operation.ID)
+		err = fmt.Errorf("payment %v was partially refunded, because a recipient or relay has not been opened or is closed: "+
+			"pay only the refunded legs again", report.ID)
 	}
 	outputErr := printResult(c.command, report, func(output io.Writer) {
 		fmt.Fprintf(output, "id\t%v\nstatus\t%s\n", report.ID, report.Status)
+		if report.Repeated {
+			fmt.Fprintln(output, "repeated\tthis is the first operation with the idempotency key; the command had no further effect")
+		}
 		if report.Height > 0 {
 			fmt.Fprintf(output, "block\theight %d of chain %d, in batch %d\n", report.Height, report.Chain, report.BatchHeight)
 		}
@@ -137,11 +146,28 @@ func (c *connection) submitWithKeys(ctx context.Context, operation *client.Opera
 	return errors.Join(err, outputErr)
 }
 
-// describeLegs returns the legs of transfer, with the statuses of their credits in result.
-func describeLegs(transfer *client.Operation, result client.Result) []legReport {
-	reports := make([]legReport, len(transfer.Legs))
-	for index, credit := range result.Credits {
-		leg := &transfer.Legs[index]
+// describeResult returns the report of operation, without its error.
+func describeResult(operation *client.Operation, result client.Result) operationReport {
+	report := operationReport{ID: operation.ID, Status: result.Status, Chain: operation.Chain, DeclineReason: result.DeclineReason}
+	if report.Repeated = result.IsRepeat(); report.Repeated {
+		report.ID = result.FirstID // The result's block is not that of this operation.
+	} else {
+		report.Height, report.BatchHeight = uint64(result.BlockHeight), uint64(result.BatchHeight)
+		report.FirstID = result.FirstID
+	}
+	if operation.Kind.HasPayout() {
+		report.Legs = describeLegs(result.Payout, result.Credits)
+	} else if result.Status == client.StatusPartiallyRefunded {
+		report.Legs = describeLegs(operation.Legs, result.Credits)
+	}
+	return report
+}
+
+// describeLegs returns those of legs that have credits, with their statuses.
+func describeLegs(legs []client.Leg, credits []*cairnv1.CreditResult) []legReport {
+	reports := make([]legReport, len(credits))
+	for index, credit := range credits {
+		leg := &legs[index]
 		reports[index] = legReport{
 			Index: uint32(index), Recipient: leg.Recipient, Amount: leg.Amount, Reference: leg.Reference,
 			Status: apiconv.FormatEnum(credit.Status, "STATUS_"),
@@ -175,15 +201,15 @@ func describeClockOffset(offset, maxClockSkew time.Duration) error {
 	return fmt.Errorf("this machine's clock is %v %s the network's, and operation IDs carry its time: synchronize it with NTP", offset.Abs().Round(time.Second), direction)
 }
 
-func explainEffect(failure *client.Error, report operationReport) string {
+func explainEffect(failure *client.Error, status client.Status, id client.OperationID) string {
 	switch {
-	case report.Status == client.StatusSent:
-		return fmt.Sprintf("the payment was sent and will be delivered; repeat the command with --id %v to keep waiting", report.ID)
+	case status == client.StatusSent:
+		return fmt.Sprintf("the payment was sent and will be delivered; repeat the command with --id %v to keep waiting", id)
 	case failure.Effect == client.EffectFinal:
 		return "final: this operation will never execute"
 	case failure.Effect == client.EffectNotApplied:
 		return "not applied"
 	default:
-		return fmt.Sprintf("the outcome is unknown: retry only with --id %v", report.ID)
+		return fmt.Sprintf("the outcome is unknown: retry only with --id %v", id)
 	}
 }

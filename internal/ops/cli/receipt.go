@@ -145,6 +145,9 @@ type paymentReport struct {
 	ID            string         `json:"id"`
 	Status        string         `json:"status"`
 	DeclineReason string         `json:"decline_reason,omitempty"`
+	Kind          string         `json:"kind,omitempty"`
+	FirstID       string         `json:"first_id,omitempty"`
+	Hold          *holdReport    `json:"hold,omitempty"`
 	Sender        client.ChainID `json:"sender"`
 	Height        uint64         `json:"height"`
 	Time          string         `json:"time"`
@@ -172,6 +175,10 @@ func printPayment(command *cobra.Command, genesis *client.Genesis, payment *cair
 	report := paymentReport{
 		ID: payment.Id, Status: apiconv.FormatEnum(payment.Status, "STATUS_"), DeclineReason: payment.DeclineReason,
 		Sender: client.ChainID(payment.Sender), Height: payment.BlockHeight, Time: formatTimestamp(payment.TimestampMs),
+		Kind: apiconv.FormatEnum(payment.Kind, "OPERATION_KIND_"), FirstID: payment.FirstId,
+	}
+	if payment.Hold != nil {
+		report.Hold = new(describeHold(payment.Hold))
 	}
 	for _, leg := range payment.Legs {
 		var steps []stepReport
@@ -188,6 +195,19 @@ func printPayment(command *cobra.Command, genesis *client.Genesis, payment *cair
 	return printResult(command, report, func(output io.Writer) {
 		fmt.Fprintf(output, "id\t%s\nstatus\t%s\n", report.ID, strings.TrimSuffix(report.Status+": "+report.DeclineReason, ": "))
 		fmt.Fprintf(output, "executed\t%s on chain %d at height %d\n", report.Time, report.Sender, report.Height)
+		if payment.Kind != cairnv1.OperationKind_OPERATION_KIND_TRANSFER {
+			fmt.Fprintf(output, "kind\t%s\n", report.Kind)
+		}
+		if report.FirstID != "" {
+			fmt.Fprintf(output, "no effect\toperation %s has used its idempotency key\n", report.FirstID)
+		}
+		if hold := report.Hold; hold != nil {
+			fmt.Fprintf(output, "hold\t%s\n", hold.ID)
+			for _, leg := range hold.Legs {
+				fmt.Fprintf(output, "  not paid\t%s for chain %d, reference %q, until %s\n",
+					formatAmount(genesis, uint64(leg.Amount)), leg.Recipient, leg.Reference, hold.Deadline)
+			}
+		}
 		for _, leg := range report.Legs {
 			route := fmt.Sprintf("to chain %d", leg.Recipient)
 			if leg.Via != nil {

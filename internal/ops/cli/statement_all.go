@@ -195,11 +195,11 @@ func listAllChains(ctx context.Context, network *connection, to time.Time) (ids 
 	return ids, err
 }
 
-func runExport(ctx context.Context, network *connection, from, to time.Time, directory string) error {
-	if to.IsZero() {
+func runExport(ctx context.Context, network *connection, options client.StatementOptions, directory string) error {
+	if options.To.IsZero() {
 		return errors.New("--all needs --to, so that every statement has the same end")
 	}
-	report, err := exportStatements(ctx, network, from, to, directory)
+	report, err := exportStatements(ctx, network, options, directory)
 	if err != nil {
 		return err
 	}
@@ -209,11 +209,15 @@ func runExport(ctx context.Context, network *connection, from, to time.Time, dir
 }
 
 // exportStatements writes the statement of every chain that directory lacks.
-func exportStatements(ctx context.Context, network *connection, from, to time.Time, directory string) (*exportReport, error) {
+func exportStatements(ctx context.Context, network *connection, options client.StatementOptions, directory string) (*exportReport, error) {
+	from, to := options.From, options.To
 	if to.After(time.Now()) {
 		return nil, fmt.Errorf("the period has not ended: it extends to %s", formatTimestamp(to.UnixMilli()))
 	}
 	period := fmt.Sprintf("network %s from %s to %s\n", network.Genesis().Network().ID, formatTimestamp(max(0, from.UnixMilli())), formatTimestamp(to.UnixMilli()))
+	if options.IncludeEvents {
+		period = strings.TrimSpace(period) + " with events\n"
+	}
 	lines, err := prepareExport(directory, period)
 	if err != nil {
 		return nil, err
@@ -240,7 +244,7 @@ func exportStatements(ctx context.Context, network *connection, from, to time.Ti
 	showProgress, scale := newProgressPrinter(network.command, "statements"), network.Genesis().Scale
 	err = exportChains(ctx, ids, func(ctx context.Context, id client.ChainID) error {
 		written, err := writeAtomically(filepath.Join(directory, fmt.Sprintf("%d.csv", id)), config.PublicFileMode, func(output io.Writer) (*statementReport, error) {
-			return writeStatement(ctx, network, id, from, to, output)
+			return writeStatement(ctx, network, id, options, output)
 		})
 		if err != nil {
 			return fmt.Errorf("chain %d: %w; repeat the command to resume", id, err)

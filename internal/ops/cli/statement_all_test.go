@@ -37,7 +37,7 @@ func (n *statementNode) StreamBatches(_ context.Context, request *cairnv1.Stream
 func exportHistory(t *testing.T, historyID byte, directory string) (rows string, resumedCount int, err error) {
 	t.Helper()
 	network := connectToLaggingNode(t, &statementNode{laggingNode{historyID: historyID}})
-	report, err := exportStatements(t.Context(), network, time.Time{}, time.UnixMilli(4), directory)
+	report, err := exportStatements(t.Context(), network, client.StatementOptions{To: time.UnixMilli(4)}, directory)
 	if err != nil {
 		return "", 0, err
 	}
@@ -106,7 +106,7 @@ func TestExportFromBeforeTheTrustRootIsWrittenAgain(t *testing.T) {
 	require.NoError(t, err)
 	network := connectToLaggingNode(t, &unverifiableHistoryNode{})
 	network.directory = &netdir.Directory{TrustedEpoch: network.LatestEpoch()}
-	report, err := exportStatements(t.Context(), network, time.Time{}, time.UnixMilli(4), directory)
+	report, err := exportStatements(t.Context(), network, client.StatementOptions{To: time.UnixMilli(4)}, directory)
 	require.NoError(t, err)
 	require.Zero(t, report.ResumedCount)
 }

@@ -20,7 +20,9 @@ type chainDocument struct {
 	Scale       uint8               `json:"scale"`
 	Partition   uint32              `json:"partition"`
 	Chain       apiconv.MessageJSON `json:"chain"`
-	Outbox      []outboxRow         `json:"outbox"`
+	// HoldCount is the number of open holds, of which Chain lists at most maxListedMessages.
+	HoldCount int         `json:"hold_count"`
+	Outbox    []outboxRow `json:"outbox"`
 	// HasMoreOutbox reports that entries follow the last row of Outbox.
 	HasMoreOutbox bool `json:"has_more_outbox"`
 	// Failures describes the nodes that do not run the chain. It needs the permission for the status.
@@ -91,6 +93,7 @@ func (s *Server) readChain(ctx context.Context, network *client.Client, request 
 		Outbox: describeOutbox(ctx, network, client.ChainID(id), truncateList(outbox.Entries)), HasMoreOutbox: outbox.HasMore || len(outbox.Entries) > maxListedMessages,
 		Stale: state.Position.Stale || outbox.Position.Stale, AgeMs: max(state.Position.AgeMs, outbox.Position.AgeMs),
 	}
+	document.HoldCount, state.Chain.Holds = len(state.Chain.Holds), truncateList(state.Chain.Holds)
 	if authorizeStatus(request) == nil {
 		// The chain's own data is worth showing without a survey.
 		if observed, err := s.observeNetwork(ctx, network); err == nil {

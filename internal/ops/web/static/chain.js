@@ -13,9 +13,10 @@ function createMessageItem(verb, preposition, peer, message, page) {
   return createElement("li", {}, `${verb} ${formatKind(message.kind)}${amount} ${preposition} `, createChainLink(peer), " ", createUserText(message.data));
 }
 
-function createOperationItem({ operation, decline_reason: declineReason }) {
+function createOperationItem({ operation, decline_reason: declineReason, first_id: firstID }) {
   const result = declineReason ? `Declined (${declineReason})` : "Applied";
-  return createElement("li", {}, `${result} ${formatKind(operation.kind)} `, createCode(operation.id), " ", createUserText(operation.key));
+  const related = [["of hold ", operation.hold], ["with the idempotency key of ", firstID]].flatMap(([label, id]) => (id ? [label, createCode(id)] : []));
+  return createElement("li", {}, `${result} ${formatKind(operation.kind)} `, createCode(operation.id), " ", ...related, createUserText(operation.key));
 }
 
 // From protocol version 4 on, a checkpoint can have inputs, and states no snapshot size.
@@ -98,6 +99,36 @@ function renderOutbox(page) {
   setChildren("outbox", table, ...footer);
 }
 
+function renderHolds(page) {
+  const { holds } = page.chain;
+  getElement("holds-section").hidden = holds.length === 0;
+  const table = createTable([
+    ["Hold ID", "", ({ hold }) => createCode(hold.id)],
+    ["Recipient", "", ({ leg }) => createChainLink(leg.recipient)],
+    ["Amount", "number", ({ leg }) => formatAmount(leg.amount, page)],
+    ["Deadline (UTC)", "", ({ hold }) => formatTimestamp(hold.deadline_ms)],
+    ["Reference", "text", ({ leg }) => createUserText(leg.reference)],
+  ], holds.flatMap((hold) => hold.legs.map((leg) => ({ hold, leg }))));
+  const available = formatAmount(String(BigInt(page.chain.balance) - BigInt(page.chain.held)), page);
+  setChildren("holds", table,
+    createNote(`Showing ${holds.length} of ${formatCount(page.hold_count, "hold")}. ${formatAmount(page.chain.held, page)} is held, and ${available} is available.`));
+}
+
+const statusNotes = {
+  CHAIN_STATUS_FROZEN: "Frozen: the owner's operations are declined, and credits still arrive.",
+  CHAIN_STATUS_CLOSED: "Closed: the owner's operations are declined, and credits are refunded.",
+};
+
+// Returns the fields of the controls that apply to chain.
+function describeControls(chain) {
+  const fields = {};
+  if (chain.status in statusNotes) fields.Status = createElement("span", { className: "warning" }, statusNotes[chain.status]);
+  if (chain.recovered_owner) {
+    fields.Recovery = createElement("span", {}, createCode(chain.recovered_owner), ` becomes the owner at ${formatTimestamp(chain.recovery_time_ms)} UTC`);
+  }
+  return fields;
+}
+
 function renderFailures(failures) {
   getElement("chain-failures").hidden = failures.length === 0;
   setChildren("chain-failures",
@@ -119,10 +150,12 @@ export function renderChain(page) {
     createFigure("Checkpoint height", formatInteger(chain.checkpoint_height), `${formatCount(chain.height - chain.checkpoint_height, "block")} since`),
     createFigure("Outbox", formatInteger(chain.outbox_messages), "unacknowledged messages"));
   setChildren("chain-keys", ...createFields({
+    ...describeControls(chain),
     Owner: createCode(chain.owner),
     "State hash": createCode(chain.state_hash),
     Source: `${page.source}, batch ${formatInteger(page.batch_height)}, read at ${formatTimestamp(Date.now())} UTC`,
   }));
+  renderHolds(page);
   renderBlocks(page);
   renderOutbox(page);
 }
