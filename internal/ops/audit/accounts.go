@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 // accountModel is the state of an open chain of version 4, except for its balance, its unpaid bytes and its records.
 type accountModel struct {
 	kind      protocol.ChainKind
+	status    v4.Status
 	owner     protocol.PublicKey
 	highestID protocol.OperationID
 	// extension is nil while it is zero.
@@ -36,7 +38,7 @@ func (a *accountModel) listSubscribers() []protocol.ChainID {
 }
 
 func (a *accountModel) computeStateHash(id protocol.ChainID, balance protocol.Amount, unpaid *unpaidModel) protocol.Hash {
-	state := v4.State{Kind: a.kind, Owner: a.owner, Balance: balance, HighestID: a.highestID}
+	state := v4.State{Kind: a.kind, Status: a.status, Owner: a.owner, Balance: balance, HighestID: a.highestID}
 	if unpaid != nil && !unpaid.hour.IsZero() {
 		state.UnpaidBytes = v4.HourlyUsage{Amount: unpaid.used, Hour: uint64(unpaid.hour.Unix() / int64(time.Hour/time.Second))}
 	}
@@ -77,7 +79,7 @@ func (a *accountModel) consumeMessage(message *v4.Message) v4.Action {
 	switch {
 	case message.Kind == protocol.MessageRefund:
 		return v4.ActionAccept
-	case message.Kind == protocol.MessageCredit && (a == nil || message.HasFinalRecipient && a.kind != protocol.ChainRelay):
+	case message.Kind == protocol.MessageCredit && (a == nil || a.status == v4.StatusClosed || message.HasFinalRecipient && a.kind != protocol.ChainRelay):
 		return v4.ActionRefund
 	case message.Kind == protocol.MessageCredit && message.HasFinalRecipient:
 		return v4.ActionForward
@@ -107,16 +109,14 @@ func (m *version4Model) checkAction(block blockID, account *accountModel, consum
 	}
 }
 
-// executeOperation applies executed in epoch to the open chain a, which has balance before it, and returns the result.
-func (a *accountModel) executeOperation(executed *v4.Executed, balance protocol.Amount, epoch protocol.Epoch) protocol.Result {
+// executeOperation applies in epoch an operation that moves no money to the open chain a, and returns the result.
+func (a *accountModel) executeOperation(executed *v4.Executed, epoch protocol.Epoch) protocol.Result {
 	switch operation := &executed.Operation; operation.Kind {
-	case protocol.OperationTransfer:
-		for _, leg := range operation.Legs {
-			if leg.Amount > balance {
-				return protocol.ResultInsufficientFunds
-			}
-			balance -= leg.Amount
+	case protocol.OperationCancelRecovery:
+		if a.getExtension().RecoveryTime == 0 {
+			return protocol.ResultNoRecovery
 		}
+		a.extension.RecoveryTime = 0
 	case protocol.OperationSetRecord:
 		if executed.Result == protocol.ResultQuotaExceeded {
 			return executed.Result // That depends on the records.
@@ -152,10 +152,14 @@ func (a *accountModel) executeOperation(executed *v4.Executed, balance protocol.
 
 // checkResult applies executed to the account of chain, which has balance before it.
 func (m *version4Model) checkResult(block blockID, chain *chainModel, executed *v4.Executed, balance protocol.Amount) {
-	operation, result := &executed.Operation, protocol.ResultApplied
+	operation, expected := &executed.Operation, v4.Executed{Result: protocol.ResultApplied}
 	switch {
 	case chain.row.account != nil:
-		result = chain.row.account.executeOperation(executed, balance, m.header.Epoch)
+		if cause := m.findMissingSigner(chain.row.account, operation); cause != "" {
+			m.addViolation(CheckLedgerRules, "block %d of chain %d executed a %s operation, but %s", block.height, block.chain, operation.Kind, cause)
+			return
+		}
+		expected = m.executeOnAccount(chain.row.account, executed, balance)
 	case operation.Kind == protocol.OperationOpenChain:
 		chain.row.account = &accountModel{kind: operation.ChainKind, owner: operation.Owner}
 	default:
@@ -166,14 +170,27 @@ func (m *version4Model) checkResult(block blockID, chain *chainModel, executed *
 	if bytes.Compare(operation.ID[:], account.highestID[:]) > 0 {
 		account.highestID = operation.ID
 	}
-	var subscribers []protocol.ChainID
-	if operation.Kind == protocol.OperationPublish {
-		subscribers = account.listSubscribers()
+	if executed.Result != expected.Result || executed.RecoveryTime != expected.RecoveryTime || executed.FirstID != expected.FirstID ||
+		!slices.Equal(executed.Subscribers, expected.Subscribers) ||
+		len(executed.Payout)+len(expected.Payout) > 0 && !bytes.Equal(protocol.AppendLegs(nil, executed.Payout), protocol.AppendLegs(nil, expected.Payout)) {
+		m.addViolation(CheckLedgerRules, "block %d of chain %d has for %s operation %s the result %s, expected %s",
+			block.height, block.chain, operation.Kind, operation.ID, describeEntry(executed), describeEntry(&expected))
 	}
-	if executed.Result != result || !slices.Equal(executed.Subscribers, subscribers) {
-		m.addViolation(CheckLedgerRules, "block %d of chain %d has the result %s with the subscribers %v for %s operation %s, expected %s with %v",
-			block.height, block.chain, executed.Result, executed.Subscribers, operation.Kind, operation.ID, result, subscribers)
+}
+
+// describeEntry returns the result of entry with the fields that accompany it.
+func describeEntry(entry *v4.Executed) string {
+	switch {
+	case len(entry.Subscribers) > 0:
+		return fmt.Sprintf("%s with the subscribers %v", entry.Result, entry.Subscribers)
+	case len(entry.Payout) > 0:
+		return fmt.Sprintf("%s with the payout %+v", entry.Result, entry.Payout)
+	case entry.RecoveryTime != 0:
+		return fmt.Sprintf("%s with effect from %s", entry.Result, entry.RecoveryTime.Time())
+	case entry.FirstID != protocol.OperationID{}:
+		return fmt.Sprintf("%s after operation %s", entry.Result, entry.FirstID)
 	}
+	return entry.Result.String()
 }
 
 // checkAccount compares block with the state of chain after it.

@@ -31,6 +31,9 @@ func (p *partition) applyBatch(batch *protocol.CertifiedBatch) {
 		}
 		p.version4.applyBatch(original)
 	}
+	if change := batch.Body.EpochChange; change != nil && change.Block.FindCommitteeChange() != nil {
+		p.controls = newControlModel(&change.Block.FindCommitteeChange().Record)
+	}
 	p.compareWithReplay(header.Height)
 }
 
@@ -98,7 +101,8 @@ func getMoney(message *protocol.Message) protocol.Amount {
 	return 0
 }
 
-func (p *partition) applyOperation(block blockID, operation *protocol.Operation, result protocol.Result) {
+// applyOperation takes the legs that operation pays if it is applied.
+func (p *partition) applyOperation(block blockID, operation *protocol.Operation, result protocol.Result, legs []protocol.Leg) {
 	p.counts.Operations++
 	key := operationKey{block.chain, operation.ID}
 	if !p.executed.addOperation(key, p.header.Timestamp, &p.genesis.Parameters) {
@@ -109,5 +113,5 @@ func (p *partition) applyOperation(block blockID, operation *protocol.Operation,
 			block.height, key.chain, key.id, age)
 	}
 	p.checkOperationRules(block, operation, result)
-	p.compareClientResults(block, operation, result)
+	p.compareClientResults(block, operation.ID, legs, result)
 }

@@ -74,7 +74,7 @@ func (p *partition) checkPrematureAcks() {
 func (p *partition) applyChannelBlock(block *protocol.Block, hash protocol.Hash) {
 	id, change := blockID{block.Chain, block.Height}, p.applyConsumed(block)-p.applyOutgoing(block)
 	for index := range block.Operations {
-		p.applyOperation(id, &block.Operations[index].Operation, block.Operations[index].Result)
+		p.applyOperation(id, &block.Operations[index].Operation, block.Operations[index].Result, block.Operations[index].Operation.Legs)
 	}
 	p.checkCauses(block)
 	p.appendBlock(p.getChain(block.Chain), id, blockEffect{block.Previous, hash, block.StateHash, change})

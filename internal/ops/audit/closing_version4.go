@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
@@ -26,7 +27,9 @@ func (m *version4Model) AppendTo(buffer []byte) []byte {
 	for index := range m.streams {
 		buffer = m.congestion.peers[index].AppendTo(m.streams[index].appendTo(buffer))
 	}
-	return codec.AppendOptional(codec.AppendList(buffer, m.congestion.listPublishers()), m.state)
+	buffer = codec.AppendOptional(codec.AppendList(buffer, m.congestion.listPublishers()), m.state)
+	buffer = codec.AppendBool(codec.AppendUvarint(buffer, m.controls.epoch), m.controls.hasController)
+	return m.keys.appendTo(codec.AppendInt64(buffer, m.controls.recoveryDelay))
 }
 
 // Decode reads a value written by AppendTo. It must follow the partition's decodeModel.
@@ -54,6 +57,8 @@ func (m *version4Model) Decode(reader *codec.Reader) {
 		m.congestion.publishers[pair.Chain] = pair.Subscriber
 	}
 	m.state = codec.ReadOptional[stateModel](reader)
+	m.controls = controlModel{protocol.Epoch(reader.ReadUvarint()), reader.ReadBool(), time.Duration(reader.ReadInt64())}
+	m.keys.decodeKeys(reader)
 }
 
 func (s *streamModel) appendTo(buffer []byte) []byte {
@@ -103,7 +108,7 @@ func (p *prefixModel) decode(reader *codec.Reader) {
 
 // AppendTo implements codec.Encoder.
 func (a *accountModel) AppendTo(buffer []byte) []byte {
-	buffer = append(append(append(buffer, byte(a.kind)), a.owner[:]...), a.highestID[:]...)
+	buffer = append(append(append(buffer, byte(a.kind), byte(a.status)), a.owner[:]...), a.highestID[:]...)
 	buffer = codec.AppendBool(codec.AppendBool(buffer, a.hasRecords), a.hasGenesisRecords)
 	return codec.AppendOptional(buffer, a.extension)
 }
@@ -111,6 +116,7 @@ func (a *accountModel) AppendTo(buffer []byte) []byte {
 // Decode reads a value written by AppendTo.
 func (a *accountModel) Decode(reader *codec.Reader) {
 	a.kind = protocol.ChainKind(reader.ReadUint8())
+	a.status = v4.Status(reader.ReadUint8())
 	reader.ReadFixed(a.owner[:])
 	reader.ReadFixed(a.highestID[:])
 	a.hasRecords, a.hasGenesisRecords = reader.ReadBool(), reader.ReadBool()

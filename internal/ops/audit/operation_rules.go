@@ -2,6 +2,7 @@ package audit
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -21,22 +22,33 @@ func (p *partition) checkOperationRules(block blockID, operation *protocol.Opera
 		}
 		return
 	}
-	if err := operation.ValidateForVersion(p.header.GetVersion()); err != nil {
+	var err error
+	if operation.Kind == protocol.OperationCreateHold && p.header.HasVersion(protocol.Version4) {
+		err = operation.ValidateFields() // The only rule for a resolver is that not anyone can sign for it.
+	} else {
+		err = operation.ValidateForVersion(p.header.GetVersion())
+	}
+	if err != nil {
 		p.addViolation(CheckLedgerRules, "block %d of chain %d executed an invalid operation: %v", block.height, block.chain, err)
-	} else if operation.Kind > protocol.OperationSetSubscriptionPolicy || operation.Idempotency != nil {
-		p.addViolation(CheckLedgerRules, "block %d of chain %d executed a %s operation with a reserved kind or field",
-			block.height, block.chain, operation.Kind)
 	}
 	p.meterUnpaidBytes(block, operation, result)
 }
 
+func isUnpaid(kind protocol.OperationKind, result protocol.Result) bool {
+	switch kind {
+	case protocol.OperationOpenChain, protocol.OperationSetQuota, protocol.OperationChangeCommittee:
+		return false
+	case protocol.OperationTransfer, protocol.OperationCaptureHold, protocol.OperationVoidHold, protocol.OperationCancelRecovery:
+		return result != protocol.ResultApplied
+	default:
+		return !slices.Contains(controllerKinds, kind)
+	}
+}
+
 func (p *partition) meterUnpaidBytes(block blockID, operation *protocol.Operation, result protocol.Result) {
-	isDeclinedTransfer := len(operation.Legs) > 0 && result != protocol.ResultApplied
-	isMetered := (isDeclinedTransfer || operation.Kind == protocol.OperationSetRecord) && operation.EncodedSize() > protocol.MaxUnmeteredBytes
-	isSignedByOwner := operation.Kind != protocol.OperationOpenChain && operation.Quota == nil && operation.Change == nil
-	isSmall := p.header.HasVersion(protocol.Version3) && operation.EncodedSize() <= protocol.MaxUnmeteredBytes &&
-		isSignedByOwner && (isDeclinedTransfer || len(operation.Legs) == 0)
-	if !p.hasFullModel || !isMetered && !isSmall && operation.Quota == nil {
+	isSmall := operation.EncodedSize() <= protocol.MaxUnmeteredBytes
+	isMetered := isUnpaid(operation.Kind, result) && (!isSmall || p.header.HasVersion(protocol.Version3))
+	if !p.hasFullModel || !isMetered && operation.Quota == nil {
 		return
 	}
 	chain := p.getChain(block.chain)

@@ -54,6 +54,7 @@ type partition struct {
 	emittedAcks []protocol.Ack
 	// inFlight holds the unconsumed messages to this partition's chains.
 	inFlight map[messageKey]timedMessage
+	controls controlModel
 	// version4 is nil while the partition has an earlier protocol version.
 	version4 *version4Model
 }
@@ -126,7 +127,7 @@ func (m timedMessage) detach() timedMessage {
 
 func newPartition(a *auditor, id protocol.PartitionID) *partition {
 	p := &partition{
-		auditor: a, id: id,
+		auditor: a, id: id, controls: newControlModel(&a.genesis.Committee),
 		observations:        map[protocol.ChainID]*observation{},
 		observationsByBatch: map[protocol.BatchHeight][]*observation{},
 		clientResults:       map[operationKey]*clientResult{},

@@ -44,6 +44,8 @@ type stateModel struct {
 	// buckets holds the segments that have not expired, oldest first.
 	buckets []outcomeBucket
 
+	// keysRoot is that after the latest finishBatch.
+	keysRoot      merkle.Ref
 	segmentHeader v4.SegmentHeader
 	segment       []byte
 }
@@ -110,7 +112,8 @@ func (s *stateModel) addOutcome(outcome *v4.Outcome) {
 	s.segment = outcome.AppendTo(s.segment)
 }
 
-func (s *stateModel) finishBatch() {
+func (s *stateModel) finishBatch(keysRoot merkle.Ref) {
+	s.keysRoot = keysRoot
 	s.inbox.applyEdits()
 	s.refunds.applyEdits()
 	if len(s.segment) == 0 {
@@ -127,6 +130,7 @@ func (s *stateModel) computeHash(congestion *congestionModel) protocol.Hash {
 	state := v4.PartitionState{
 		Peers: congestion.peers, Publishers: congestion.listPublishers(), Inbox: s.inbox.entries.Root(), Refunds: s.refunds.entries.Root(),
 		Outcomes: v4.LogState{Segments: s.segments.computePrefix(), ExpiredCount: s.expiredCount, CoveredFrom: s.coveredFrom},
+		Keys:     s.keysRoot,
 	}
 	return state.ComputeHash()
 }

@@ -187,8 +187,10 @@ func (p *partition) matchMessage(arrived timedMessage, verb string) (found bool)
 // captureLedger returns the current model. Its balances lack the start balances,
 // which may not be known yet.
 func (a *auditor) captureLedger(timestamp protocol.Timestamp) *Ledger {
-	ledger := &Ledger{Time: (timestamp + 1).Time(), Supply: a.genesis.Supply, InFlight: []Payment{}}
+	ledger := &Ledger{Time: (timestamp + 1).Time(), Supply: a.genesis.Supply, InFlight: []Payment{}, HasRestrictions: true}
 	for _, p := range a.partitions {
+		ledger.Restrictions = append(ledger.Restrictions, p.listRestrictions(timestamp)...)
+		ledger.HasRestrictions = ledger.HasRestrictions && (p.version4 == nil || p.version4.hasAccounts)
 		for id := range p.observations {
 			p.getChain(id)
 		}
@@ -216,6 +218,7 @@ func (a *auditor) captureLedger(timestamp protocol.Timestamp) *Ledger {
 		}
 	}
 	slices.SortFunc(ledger.Balances, func(x, y Balance) int { return cmp.Compare(x.Chain, y.Chain) })
+	slices.SortFunc(ledger.Restrictions, func(x, y Restriction) int { return cmp.Compare(x.Chain, y.Chain) })
 	slices.SortFunc(ledger.InFlight, func(x, y Payment) int {
 		return cmp.Or(cmp.Compare(x.Sender, y.Sender), cmp.Compare(x.Recipient, y.Recipient), cmp.Compare(x.Sequence, y.Sequence))
 	})

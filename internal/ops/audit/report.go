@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
+	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 )
 
 // Check names one property. docs/reference/audit.md defines each.
@@ -100,6 +101,18 @@ type Ledger struct {
 	InFlight      []Payment       `json:"in_flight"`
 	// Balances is in chain order, and omits the admin chain.
 	Balances []Balance `json:"-"`
+	// Restrictions lists, in chain order, the chains that are frozen or closed or have open holds. Only
+	// an audit with HasRestrictions knows them: one from a closing, or from genesis with its accounts.
+	Restrictions    []Restriction `json:"-"`
+	HasRestrictions bool          `json:"-"`
+}
+
+// Restriction is what keeps a chain's owner from spending its balance.
+type Restriction struct {
+	Chain  protocol.ChainID
+	Status v4.Status
+	// Held is the part of the balance that open holds reserve.
+	Held protocol.Amount
 }
 
 // Balance is the money that one chain holds.

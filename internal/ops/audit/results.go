@@ -1,6 +1,9 @@
 package audit
 
-import "github.com/corvane-pay/cairn/internal/protocol"
+import (
+	"github.com/corvane-pay/cairn/internal/protocol"
+	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
+)
 
 // resultStatus is an index into statusNames.
 type resultStatus uint8
@@ -44,9 +47,9 @@ func (r *clientResult) findApplied() *clientResult {
 	return r
 }
 
-// compareClientResults checks what clients were told about an operation in block.
-func (p *partition) compareClientResults(block blockID, operation *protocol.Operation, certified protocol.Result) {
-	key, legs := operationKey{block.chain, operation.ID}, operation.Legs
+// compareClientResults checks what clients were told about an operation in block, which has legs.
+func (p *partition) compareClientResults(block blockID, id protocol.OperationID, legs []protocol.Leg, certified protocol.Result) {
+	key := operationKey{block.chain, id}
 	matchCount, rejectedCount := 0, 0
 	for result := p.clientResults[key]; result != nil; result = result.previous {
 		if len(legs) != 1 || legs[0].Recipient != result.recipient || legs[0].FirstHop() != result.firstHop || legs[0].Amount != result.amount {
@@ -186,7 +189,7 @@ func (a *auditor) computeExpectations(ledger *Ledger) map[protocol.ChainID]*bala
 	for _, p := range a.partitions {
 		for key, result := range p.clientResults {
 			applied := result.findApplied()
-			if applied != nil && (applied.status == statusCredited || applied.status == statusSent && a.isInGenesis(applied.recipient) && a.isInGenesis(applied.firstHop)) {
+			if applied != nil && (applied.status == statusCredited || applied.status == statusSent && a.isAlwaysOpen(applied.recipient) && a.isAlwaysOpen(applied.firstHop)) {
 				getExpectation(key.chain).surplus += applied.amount
 				getExpectation(applied.recipient).surplus -= applied.amount
 				continue
@@ -202,8 +205,12 @@ func (a *auditor) computeExpectations(ledger *Ledger) map[protocol.ChainID]*bala
 	return expectations
 }
 
-// isInGenesis reports whether chain has always been open, and so has refunded nothing.
-func (a *auditor) isInGenesis(chain protocol.ChainID) bool {
-	_, found := a.getPartition(chain).findGenesisChain(chain)
+// isAlwaysOpen reports whether chain is in genesis and not known to be closed, and so has refunded nothing.
+func (a *auditor) isAlwaysOpen(chain protocol.ChainID) bool {
+	p := a.getPartition(chain)
+	if model := p.chains[chain]; model != nil && model.row.account != nil && model.row.account.status == v4.StatusClosed {
+		return false
+	}
+	_, found := p.findGenesisChain(chain)
 	return found
 }

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -92,7 +93,9 @@ func (p *streamPartition) SaveChain(*v4.Snapshot, v4.Hash, merkle.Map)        {}
 func (p *streamPartition) OmitChain(manifest.Leaf, protocol.BatchHeight)      {}
 func (p *streamPartition) SaveSegment(uint64, []byte)                         {}
 
-var ownerKey = protocoltest.DeriveKey(1)
+var ownerKey, controllerKey = protocoltest.DeriveKey(1), protocoltest.DeriveKey(100)
+
+const recoveryDelay = 2 * time.Second
 
 // listAccounts returns chains 0 to count-1, of which the first two are relays.
 func listAccounts(count int) (accounts []genesis.Account) {
@@ -106,6 +109,7 @@ func listAccounts(count int) (accounts []genesis.Account) {
 func newStreamNetwork(t *testing.T, partitionCount int, accounts []genesis.Account) *streamNetwork {
 	document := new(*protocoltest.NewCommittee(4, partitionCount).Genesis)
 	document.Committee.ProtocolVersion, document.OutcomeRetention = protocol.Version4, 2*document.OperationTTL
+	document.Committee.ControllerKey, document.Committee.RecoveryDelay = controllerKey, recoveryDelay
 	require.NoError(t, genesis.CommitRows(document, genesis.IterateSlice(accounts)))
 	n := &streamNetwork{t: t, genesis: document, accounts: accounts, now: document.Timestamp}
 	for id := range protocol.PartitionID(partitionCount) {
@@ -134,15 +138,28 @@ func newStreamNetwork(t *testing.T, partitionCount int, accounts []genesis.Accou
 	return n
 }
 
-// submitOperation offers operation to the next batch of its partition.
-func (n *streamNetwork) submitOperation(operation protocol.Operation) protocol.OperationID {
+func (n *streamNetwork) newID() protocol.OperationID {
 	n.idCount++
-	operation.ID = protocol.ComposeOperationID(n.now, [16]byte(binary.BigEndian.AppendUint64(make([]byte, 8), n.idCount)))
+	return protocol.ComposeOperationID(n.now, [16]byte(binary.BigEndian.AppendUint64(make([]byte, 8), n.idCount)))
+}
+
+// submitOperation gives operation an ID, unless it has one, and offers it to the next batch of its partition.
+func (n *streamNetwork) submitOperation(operation protocol.Operation) protocol.OperationID {
+	if !operation.ID.IsValid() {
+		operation.ID = n.newID()
+	}
 	request := executor.Request{Operation: &operation, Digest: operation.ComputeDigest(n.genesis.Network().ID)}
 	p := n.partitions[n.genesis.PartitionOf(operation.Chain)]
-	if row, _, _ := p.ReadChain(operation.Chain); operation.Kind == protocol.OperationOpenChain || operation.Quota != nil {
+	switch row, details, err := p.ReadChain(operation.Chain); {
+	case operation.Kind == protocol.OperationOpenChain || operation.Quota != nil:
 		request.Key = n.genesis.Committee.RegistrarKey
-	} else {
+	case operation.Kind.IsSignedByController():
+		request.Key = controllerKey
+	case operation.Kind.IsSignedByResolver():
+		request.Key = resolverKey
+	case err == nil && details.IsRecoveryDue(n.now):
+		request.Key = details.RecoveredOwner
+	default:
 		request.Key = row.Owner
 	}
 	p.pending = append(p.pending, request)

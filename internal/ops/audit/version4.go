@@ -18,6 +18,8 @@ type version4Model struct {
 	inbox       inboxModel
 	congestion  congestionModel
 	checkpoints checkpointModel
+	// keys is empty without hasFullModel.
+	keys keyModel
 	// state is nil if the partition's state at the start of the replay is unknown.
 	state *stateModel
 	// hasAccounts reports that exactly the open chains have a rowModel.account.
@@ -49,7 +51,7 @@ func newVersion4Model(p *partition) *version4Model {
 	m := &version4Model{
 		partition: p, streams: make([]streamModel, p.genesis.PartitionCount),
 		inbox: newInboxModel(), congestion: newCongestionModel(&p.genesis.Parameters), checkpoints: newCheckpointModel(),
-		state: newStateModel(), listedRoots: map[protocol.BatchHeight][]listedRoot{},
+		keys: newKeyModel(), state: newStateModel(), listedRoots: map[protocol.BatchHeight][]listedRoot{},
 	}
 	// The generated outcomes of a test network's past are in no batch.
 	if roots := p.genesis.StateRoots; len(roots) == 0 || roots[p.id].State != m.state.computeHash(&m.congestion) {
@@ -80,6 +82,7 @@ func (m *version4Model) applyBatch(batch *v4.Batch) {
 	}
 	m.finishStreams(batch.Outgoing)
 	if m.hasFullModel {
+		m.keys.finishBatch(m.header.Timestamp)
 		m.checkHeader()
 	}
 }
@@ -96,9 +99,9 @@ func (m *version4Model) checkHeader() {
 			header.Height, m.id, congestion.Recipients, congestion.Publishers)
 	}
 	if m.state != nil {
-		m.state.finishBatch()
+		m.state.finishBatch(m.keys.entries.Root())
 		if hash := m.state.computeHash(&m.congestion); header.StateHash != hash {
-			m.addViolation(CheckEqualHashes, "batch %d of partition %d has the state hash %s, but its inbox, refunds and outcomes give %s",
+			m.addViolation(CheckEqualHashes, "batch %d of partition %d has the state hash %s, but its keys, inbox, refunds and outcomes give %s",
 				header.Height, m.id, header.StateHash, hash)
 		}
 	}
@@ -124,11 +127,17 @@ func (m *version4Model) applyBlock(block *v4.Block, hash protocol.Hash) {
 	}
 	earlierCount := chain.outboxSize
 	change := m.consumeMessages(block, chain)
+	if len(block.Operations) > 0 {
+		chain.row.account.advanceTime(m.header.Timestamp)
+	}
 	for index := range block.Operations {
 		executed := &block.Operations[index]
-		m.applyOperation(id, &executed.Operation, executed.Result)
+		m.applyOperation(id, &executed.Operation, executed.Result, listPaidLegs(executed))
 		if m.hasAccounts {
 			m.checkResult(id, chain, executed, chain.startBalance+chain.balanceChange+change)
+		}
+		if m.hasFullModel && executed.Operation.Idempotency != nil && executed.Result == protocol.ResultApplied {
+			m.keys.addKey(&executed.Operation, m.header.Timestamp)
 		}
 		change -= m.sendOperationMessages(id, chain, executed)
 	}
@@ -204,7 +213,7 @@ func (m *version4Model) sendOperationMessages(block blockID, chain *chainModel, 
 	operation := &executed.Operation
 	outcome := v4.Outcome{
 		OutcomeKey: v4.OutcomeKey{Kind: v4.OutcomeExecuted, Payer: block.chain, ID: operation.ID},
-		Result:     executed.Result, BlockHeight: block.height,
+		Result:     executed.Result, FirstID: executed.FirstID, BlockHeight: block.height,
 	}
 	for _, message := range listOperationMessages(block.chain, executed) {
 		message.Payer, message.OperationID = block.chain, operation.ID
@@ -222,12 +231,20 @@ func (m *version4Model) sendOperationMessages(block blockID, chain *chainModel, 
 	return total
 }
 
+// listPaidLegs returns the legs that executed pays if it is applied. Those of a new hold are only reserved.
+func listPaidLegs(executed *v4.Executed) []protocol.Leg {
+	if executed.Operation.Kind == protocol.OperationTransfer {
+		return executed.Operation.Legs
+	}
+	return executed.Payout
+}
+
 // listOperationMessages returns the messages of executed without their origin. They do not retain the batch.
 func listOperationMessages(payer protocol.ChainID, executed *v4.Executed) (messages []protocol.Message) {
 	switch operation := &executed.Operation; {
 	case executed.Result != protocol.ResultApplied:
-	case operation.Kind == protocol.OperationTransfer:
-		for index, leg := range operation.Legs {
+	case len(listPaidLegs(executed)) > 0:
+		for index, leg := range listPaidLegs(executed) {
 			credit := protocol.Message{
 				Kind: protocol.MessageCredit, Recipient: leg.Recipient, Leg: uint16(index), Amount: leg.Amount, Data: bytes.Clone(leg.Reference),
 			}

@@ -143,8 +143,8 @@ var deliveryCases = []streamViolationCase{
 		n.getBlock(2, unopened).Consumed[0].Action = v4.ActionAccept
 	}},
 	{"payments root", CheckEqualHashes, "payments root", func(n *streamNetwork) { n.getHeader(3).PaymentsRoot[0]++ }},
-	{"reserved operation", CheckLedgerRules, "reserved", func(n *streamNetwork) {
-		n.getBlock(4, payer).Operations[0].Operation.Kind = protocol.OperationFreeze
+	{"invalid operation", CheckLedgerRules, "idempotency key has 0 bytes", func(n *streamNetwork) {
+		n.getBlock(4, payer).Operations[0].Operation.Idempotency = &protocol.Idempotency{Lifetime: protocol.MaxIdempotencyLifetime}
 	}},
 	{"parked payment reported as credited", CheckClientResults, "reported as credited", func(n *streamNetwork) {
 		n.payments[3].Status, n.payments[3].BatchHeight = "credited", 2
