@@ -94,7 +94,6 @@ func TestVoterRejectsABodyThatBreaksARule(t *testing.T) {
 		"congested recipient behind a relay": func(b *v4.Body) {
 			getPayment(b).Legs = routeThroughRelay(newLegs(1, congestedChain, 1)...)
 		},
-		"control without a controller": func(b *v4.Body) { getPayment(b).Kind = protocol.OperationFreeze },
 	} {
 		body := &valid.decodeProposal(t, n, new(v4.Batch)).Batch.Body
 		alterBody(body)

@@ -18,6 +18,8 @@ type model struct {
 	chains   map[protocol.ChainID]*modelChain
 	channels map[[2]protocol.ChainID][]protocol.Message
 	results  map[protocol.LegID]protocol.Result
+	// signers has the key that must have signed each executed operation.
+	signers map[protocol.LegID]protocol.PublicKey
 }
 
 type modelChain struct {
@@ -26,15 +28,23 @@ type modelChain struct {
 	height                protocol.BlockHeight
 	subscribers, approved []protocol.ChainID
 	records               map[string]bool
+	modelRules
+}
+
+func newModelChain(kind protocol.ChainKind, owner protocol.PublicKey) *modelChain {
+	rules := modelRules{owner: owner, holds: map[protocol.OperationID]*protocol.Operation{}, keys: map[string]modelKey{}}
+	return &modelChain{kind: kind, records: map[string]bool{}, modelRules: rules}
 }
 
 func newModel(t require.TestingT, network *protocol.Network, snapshots []v4.Snapshot) *model {
 	m := &model{
 		t: t, network: network, chains: map[protocol.ChainID]*modelChain{},
 		channels: map[[2]protocol.ChainID][]protocol.Message{}, results: map[protocol.LegID]protocol.Result{},
+		signers: map[protocol.LegID]protocol.PublicKey{},
 	}
 	for _, snapshot := range snapshots {
-		m.chains[snapshot.Chain] = &modelChain{kind: snapshot.Kind, balance: snapshot.Balance, records: map[string]bool{}}
+		m.chains[snapshot.Chain] = newModelChain(snapshot.Kind, snapshot.Owner)
+		m.chains[snapshot.Chain].balance = snapshot.Balance
 		m.supply += snapshot.Balance
 	}
 	return m
@@ -58,9 +68,12 @@ func (m *model) applyBatch(header *protocol.Header, body *v4.Body) {
 			operation := &executed.Operation
 			require.False(m.t, m.hasExecuted(operation), "operation %s executes twice", operation.ID)
 			require.LessOrEqual(m.t, header.Timestamp.Sub(operation.ID.Timestamp()).Abs(), m.network.OperationTTL)
-			result := m.executeOperation(operation)
-			require.Equal(m.t, result, executed.Result)
-			m.results[protocol.LegID{Payer: operation.Chain, OperationID: operation.ID}] = result
+			key := protocol.LegID{Payer: operation.Chain, OperationID: operation.ID}
+			m.signers[key] = m.findSigner(operation, header.Timestamp)
+			result, firstID := m.executeWithRules(operation, header.Timestamp)
+			require.Equal(m.t, result, executed.Result, "%s of chain %d", operation.Kind, operation.Chain)
+			require.Equal(m.t, firstID, executed.FirstID)
+			m.results[key] = result
 		}
 		chain := m.chains[block.Chain]
 		if require.Equal(m.t, chain == nil, block.IsUnopened()); chain != nil {
@@ -68,6 +81,7 @@ func (m *model) applyBatch(header *protocol.Header, body *v4.Body) {
 			require.Equal(m.t, chain.height, block.Height)
 		}
 	}
+	m.removeExpiredKeys(header)
 }
 
 func (m *model) sendMessage(sender, recipient protocol.ChainID, kind protocol.MessageKind, message protocol.Message) {
@@ -87,7 +101,7 @@ func (m *model) consumeMessage(message protocol.Message) v4.Action {
 	chain, direct := m.chains[message.Recipient], message
 	direct.HasFinalRecipient, direct.FinalRecipient = false, 0
 	switch {
-	case message.Kind == protocol.MessageCredit && (chain == nil || message.HasFinalRecipient && chain.kind != protocol.ChainRelay):
+	case message.Kind == protocol.MessageCredit && (chain == nil || chain.status == v4.StatusClosed || message.HasFinalRecipient && chain.kind != protocol.ChainRelay):
 		m.sendMessage(message.Recipient, message.Payer, protocol.MessageRefund, direct)
 		return v4.ActionRefund
 	case message.Kind == protocol.MessageCredit && message.HasFinalRecipient:
@@ -118,13 +132,11 @@ func removeChain(chains []protocol.ChainID, removed protocol.ChainID) []protocol
 func (m *model) executeOperation(operation *protocol.Operation) protocol.Result {
 	chain, message := m.chains[operation.Chain], protocol.Message{Payer: operation.Chain, OperationID: operation.ID}
 	switch operation.Kind {
-	case protocol.OperationTransfer:
-		return m.executeTransfer(chain, operation)
 	case protocol.OperationOpenChain:
 		if chain != nil {
 			return protocol.ResultAlreadyOpen
 		}
-		m.chains[operation.Chain] = &modelChain{kind: operation.ChainKind, records: map[string]bool{}}
+		m.chains[operation.Chain] = newModelChain(operation.ChainKind, operation.Owner)
 	case protocol.OperationPublish:
 		message.Data = operation.Value
 		for _, subscriber := range chain.subscribers {
@@ -148,16 +160,10 @@ func (m *model) executeOperation(operation *protocol.Operation) protocol.Result 
 	return protocol.ResultApplied
 }
 
-func (m *model) executeTransfer(payer *modelChain, operation *protocol.Operation) protocol.Result {
-	var total protocol.Amount
-	for _, leg := range operation.Legs {
-		total += leg.Amount
-	}
-	if total > payer.balance {
-		return protocol.ResultInsufficientFunds
-	}
-	payer.balance -= total
-	for index, leg := range operation.Legs {
+func (m *model) payLegs(operation *protocol.Operation, legs []protocol.Leg) {
+	for index, leg := range legs {
+		require.LessOrEqual(m.t, leg.Amount, m.chains[operation.Chain].balance)
+		m.chains[operation.Chain].balance -= leg.Amount
 		credit := protocol.Message{Payer: operation.Chain, OperationID: operation.ID, Leg: uint16(index), Amount: leg.Amount, Data: leg.Reference}
 		if leg.HasVia && leg.Via != operation.Chain {
 			credit.HasFinalRecipient, credit.FinalRecipient = true, leg.Recipient
@@ -166,7 +172,6 @@ func (m *model) executeTransfer(payer *modelChain, operation *protocol.Operation
 			m.sendMessage(operation.Chain, leg.Recipient, protocol.MessageCredit, credit)
 		}
 	}
-	return protocol.ResultApplied
 }
 
 func (m *model) requireSettled() {

@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/engine"
+	"github.com/corvane-pay/cairn/internal/ledger/v4/account"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/outcomes"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/partition"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -19,7 +21,12 @@ import (
 
 const initialBalance = 1_000_000
 
-var ownerKey, registrarKey = protocoltest.DeriveKey(1), protocoltest.DeriveKey(2)
+const recoveryDelay = 5 * time.Second
+
+var (
+	ownerKey, registrarKey, controllerKey = protocoltest.DeriveKey(1), protocoltest.DeriveKey(2), protocoltest.DeriveKey(3)
+	resolverKey, recoveredKey             = protocoltest.DeriveKey(4), protocoltest.DeriveKey(5)
+)
 
 // testNetwork runs several nodes in step. Node 0 is always correct and complete.
 type testNetwork struct {
@@ -53,6 +60,7 @@ func newTestNetwork(t require.TestingT, options networkOptions) *testNetwork {
 		nodes: make([][]*replica, options.nodeCount), pending: make([][]partition.Request, options.partitionCount),
 	}
 	n.network.PartitionCount = options.partitionCount
+	n.epoch.ControllerKey, n.epoch.RecoveryDelay = controllerKey, recoveryDelay
 	if options.retention != 0 {
 		n.network.OutcomeRetention = options.retention
 	}
@@ -103,17 +111,26 @@ func (n *testNetwork) newID(at protocol.Timestamp) protocol.OperationID {
 
 // submitOperation gives operation an ID, unless it has one, and offers it to every later batch until it executes.
 func (n *testNetwork) submitOperation(operation protocol.Operation) *protocol.Operation {
+	key := ownerKey
+	switch kind := operation.Kind; {
+	case kind == protocol.OperationOpenChain || kind == protocol.OperationSetQuota:
+		key = registrarKey
+	case kind == protocol.OperationChangeCommittee:
+		key = protocol.PublicKey{}
+	case kind.IsSignedByController():
+		key = controllerKey
+	case kind.IsSignedByResolver():
+		key = resolverKey
+	}
+	return n.submitSigned(operation, key)
+}
+
+// submitSigned is submitOperation for an operation that key has signed.
+func (n *testNetwork) submitSigned(operation protocol.Operation, key protocol.PublicKey) *protocol.Operation {
 	if !operation.ID.IsValid() {
 		operation.ID = n.newID(n.now)
 	}
-	request := partition.Request{Operation: &operation, Digest: operation.ComputeDigest(n.network.ID), Key: ownerKey}
-	switch operation.Kind {
-	case protocol.OperationOpenChain:
-		request.Key = registrarKey
-	case protocol.OperationChangeCommittee:
-		request.Key = protocol.PublicKey{}
-	default:
-	}
+	request := partition.Request{Operation: &operation, Digest: operation.ComputeDigest(n.network.ID), Key: key}
 	id := n.network.PartitionOf(operation.Chain)
 	n.pending[id] = append(n.pending[id], request)
 	return &operation
@@ -176,6 +193,9 @@ func (n *testNetwork) certifyBatch(id protocol.PartitionID, leader int, input *p
 	batch := certified.decodeProposal(n.t, n, new(v4.Batch)).Batch
 	n.recordMessages(batch, n.trees[id])
 	n.model.applyBatch(&certified.header, &batch.Body)
+	for _, request := range n.nodes[0][id].execution.Authorizations {
+		require.Equal(n.t, n.model.signers[protocol.LegID{Payer: request.Operation.Chain, OperationID: request.Operation.ID}], request.Key)
+	}
 	n.pending[id] = slices.DeleteFunc(n.pending[id], func(request partition.Request) bool {
 		operation := request.Operation
 		return n.model.hasExecuted(operation) || n.now > operation.ID.Timestamp().Add(n.network.OperationTTL)
@@ -227,7 +247,16 @@ func (n *testNetwork) settlePayments() {
 				require.Equal(n.t, expected.height, row.Height)
 				require.ElementsMatch(n.t, expected.subscribers, details.Subscribers)
 				require.Len(n.t, expected.records, int(details.Records.Count))
+				n.compareRules(&expected.modelRules, account.DescribeState(&row.State, &details.Extension, n.now))
 			}
 		}
 	}
+}
+
+func (n *testNetwork) compareRules(expected *modelRules, state engine.AccountState) {
+	held, _ := expected.measureHolds(n.now)
+	require.Equal(n.t, held, state.Held)
+	require.Equal(n.t, expected.status, state.Status)
+	require.Equal(n.t, expected.getOwner(n.now), state.Owner)
+	require.Len(n.t, state.Holds, len(expected.listOpenHolds(n.now)))
 }

@@ -106,6 +106,13 @@ func (c *certifiedBatch) decodeProposal(t require.TestingT, n *testNetwork, batc
 	return partition.Proposal{Header: &c.header, Batch: batch, Epoch: n.epoch}
 }
 
+// decodeForReplay omits the keys and the recovery delay of the epoch, which a node may lack.
+func (c *certifiedBatch) decodeForReplay(t require.TestingT, n *testNetwork, batch *v4.Batch) partition.Proposal {
+	proposal := c.decodeProposal(t, n, batch)
+	proposal.Epoch, proposal.IsCertified = &protocol.EpochRecord{Epoch: c.header.Epoch}, true
+	return proposal
+}
+
 // restoreOptions are the faults of a restore.
 type restoreOptions struct {
 	refused []protocol.ChainID
@@ -147,7 +154,7 @@ func (n *testNetwork) restoreReplica(pivot *protocol.Header, record []byte, stor
 	}
 	require.NoError(n.t, restorer.SetChains(tree, table, unavailable))
 	for restorer.NextHeight() <= pivot.Height {
-		require.NoError(n.t, restorer.ReplayBatch(n.logs[pivot.Partition][restorer.NextHeight()].decodeProposal(n.t, n, &r.batch)))
+		require.NoError(n.t, restorer.ReplayBatch(n.logs[pivot.Partition][restorer.NextHeight()].decodeForReplay(n.t, n, &r.batch)))
 	}
 	r.Partition, err = restorer.Finish()
 	require.NoError(n.t, err)
@@ -159,6 +166,7 @@ func (n *testNetwork) copyReplica(source *replica, options restoreOptions) *repl
 	require.Empty(n.t, source.store.omitted)
 	source.store.savePages(source.Inbox().Map())
 	source.store.savePages(source.Streams().Refunds())
+	source.store.savePages(source.Keys().Map())
 	return n.restoreReplica(source.Header(), source.AppendSavepointRecord(nil), source.store.clone(), options)
 }
 
@@ -167,7 +175,7 @@ func (n *testNetwork) repairChain(r *replica, chain protocol.ChainID) {
 	snapshot := r.store.readSnapshot(n.t, chain)
 	repair := partition.NewRepair(r.config, snapshot)
 	for _, certified := range n.logs[r.config.Partition][snapshot.BatchHeight+1:] {
-		require.NoError(n.t, repair.ReplayBatch(certified.decodeProposal(n.t, n, new(v4.Batch))))
+		require.NoError(n.t, repair.ReplayBatch(certified.decodeForReplay(n.t, n, new(v4.Batch))))
 	}
 	require.NoError(n.t, r.FinishRepair(repair))
 }

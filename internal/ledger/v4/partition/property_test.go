@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/corvane-pay/cairn/internal/ledger/v4/account/accounttest"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/partition"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
@@ -18,6 +19,8 @@ type randomDriver struct {
 	*testNetwork
 	random    *rand.Rand
 	submitted []*protocol.Operation
+	// rules, unless it is nil, adds controls, holds and keyed payments.
+	rules *accounttest.Generator
 }
 
 // A random network has chains up to openChainCount at genesis, and operations that name a few more.
@@ -79,6 +82,29 @@ func (d *randomDriver) submitOperations() {
 	}
 }
 
+func (d *randomDriver) enableAccountRules() {
+	d.rules = &accounttest.Generator{
+		Random: d.random, DrawChain: func() protocol.ChainID { return min(d.drawChain(), d.drawChain()) },
+		RecoverableChains: []protocol.ChainID{3, 4}, ClosableChains: []protocol.ChainID{2, 4, 5},
+		Owners: []protocol.PublicKey{ownerKey, recoveredKey}, Resolvers: []protocol.PublicKey{ownerKey, resolverKey},
+		MaxAmount: initialBalance / 4, MaxLifetime: 20 * time.Second,
+	}
+}
+
+// submitRuledOperations signs some operations with a key that has no authority, or that has it only later.
+func (d *randomDriver) submitRuledOperations() {
+	for count := d.random.IntN(8); d.rules != nil && count > 0; count-- {
+		switch operation := d.rules.DrawOperation(d.newID(d.now)); {
+		case operation.Kind.IsSignedByResolver():
+			d.submitted = append(d.submitted, d.submitSigned(operation, d.rules.DrawResolver(&operation)))
+		case d.random.IntN(4) == 0:
+			d.submitted = append(d.submitted, d.submitSigned(operation, recoveredKey))
+		default:
+			d.submitted = append(d.submitted, d.submitOperation(operation))
+		}
+	}
+}
+
 // drawInput withholds some of what waits for partition id.
 func (d *randomDriver) drawInput(id protocol.PartitionID) *partition.Input {
 	input := d.newInput(id, d.random.IntN(len(d.nodes)))
@@ -126,6 +152,7 @@ func (d *randomDriver) injectFault() {
 func (d *randomDriver) runStep() {
 	d.now += protocol.Timestamp(d.random.IntN(3) * d.random.IntN(3000))
 	d.submitOperations()
+	d.submitRuledOperations()
 	d.injectFault()
 	id := protocol.PartitionID(d.random.IntN(len(d.logs)))
 	// A proposal that loses must leave no trace.
@@ -150,9 +177,17 @@ func (d *randomDriver) checkOperationStatuses() {
 
 // Every node computes the same headers whatever it has stopped, refused or restored (P2), and the model
 // sees each message exactly once and in the order of its sender (P1).
-func TestRandomHistoriesMatchTheModel(t *testing.T) {
+func TestRandomHistoriesMatchTheModel(t *testing.T) { checkRandomHistories(t, func(*randomDriver) {}) }
+
+func TestRandomHistoriesWithAccountRulesMatchTheModel(t *testing.T) {
+	checkRandomHistories(t, (*randomDriver).enableAccountRules)
+}
+
+func checkRandomHistories(t *testing.T, configure func(*randomDriver)) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		d := newRandomDriver(t, rapid.Uint64().Draw(t, "seed"))
+		configure(d)
 		for range rapid.IntRange(20, 250).Draw(t, "stepCount") {
 			d.runStep()
 		}
