@@ -124,7 +124,7 @@ func (r *Replica) readAhead() {
 		batches = append(batches, batch)
 		return err
 	}
-	r.readForLedger(&follower.isReading, first, last, decodeBatch, func() {
+	r.readForLedger(&follower.isReading, r.readLoggedBatches, first, last, decodeBatch, func() {
 		for _, batch := range batches {
 			follower.decoded[batch.Certificate.Header.Height] = batch
 		}
@@ -133,11 +133,11 @@ func (r *Replica) readAhead() {
 
 // readForLedger calls visit, outside the loop, for the logged batches from first to at most
 // last. It then calls onSuccess, unless the ledger was closed. It sets isReading meanwhile.
-func (r *Replica) readForLedger(isReading *bool, first, last protocol.BatchHeight, visit batchVisitor, onSuccess func()) {
+func (r *Replica) readForLedger(isReading *bool, read batchReader, first, last protocol.BatchHeight, visit batchVisitor, onSuccess func()) {
 	ledger := r.ledger
 	*isReading = true
 	var err error
-	r.offloadTask(func() { err = r.visitBatches(first, int(last-first+1), visit) }, func() {
+	r.offloadTask(func() { err = r.visitBatches(read, first, int(last-first+1), visit) }, func() {
 		if r.ledger != ledger {
 			return
 		}

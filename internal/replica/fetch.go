@@ -96,15 +96,18 @@ func (r *Replica) handleBatchResponse(from protocol.PublicKey, response *catchup
 	}
 	var certificates []*protocol.Certificate
 	var err error
-	ancestors := r.ancestry.HeaderChain
-	r.offloadTask(func() { certificates, err = r.catchUp.config.VerifyResponse(response, ancestors) }, func() {
+	ancestors, deferringPivot := r.ancestry.HeaderChain, r.findDeferringPivot()
+	r.offloadTask(func() { certificates, err = r.catchUp.config.VerifyResponse(response, ancestors, deferringPivot) }, func() {
+		if deferringPivot != nil && deferringPivot != r.findDeferringPivot() {
+			certificates = nil // The log might end at one with unverified votes.
+		}
 		if errors.Is(err, catchup.ErrBeforeTrustRoot) && r.linkNextBatch() {
 			err = nil // The batches are requested again once parent hashes can authenticate them.
 		}
 		if err != nil {
 			r.reportInvalidMessage(from, err)
 		}
-		appendedBytes := r.appendFetchedBatches(r.selectLinkedBatches(certificates), response.Batches)
+		appendedBytes := r.appendFetchedBatches(r.selectLinkedBatches(certificates), response.Batches, deferringPivot)
 		// The log retains no body whose certificate it has.
 		r.log.RunWhenDurable(func() { peer.ReleasePayload(payload) })
 		if appendedBytes > 0 {
@@ -117,16 +120,29 @@ func (r *Replica) handleBatchResponse(from protocol.PublicKey, response *catchup
 	})
 }
 
+// findDeferringPivot returns the pivot if the votes of its tail are verified after the rejoin, and otherwise nil.
+// A replay reads only the headers, which the parent hashes authenticate.
+func (r *Replica) findDeferringPivot() *protocol.Header {
+	pivot := r.startup.pivot
+	if r.config.Archive || pivot == nil || !areVotesCheckedOnRead(&pivot.Header) || pivot.Header.Epoch != r.machine.HighestCertificate().Header.Epoch {
+		return nil
+	}
+	return &pivot.Header
+}
+
 // appendFetchedBatches returns the size of the batches that have extended the log.
-func (r *Replica) appendFetchedBatches(certificates []*protocol.Certificate, batches []catchup.Batch) (appendedBytes int) {
+func (r *Replica) appendFetchedBatches(
+	certificates []*protocol.Certificate, batches []catchup.Batch, deferringPivot *protocol.Header,
+) (appendedBytes int) {
 	next := r.log.NextHeight()
 	for index, certificate := range certificates {
 		if certificate.Header.Height != r.log.NextHeight() {
 			continue
 		}
+		isUnchecked := index < len(certificates)-1 && catchup.IsInTail(&certificate.Header, deferringPivot)
 		if !r.appendBatch(batchlog.Batch{
 			Certificate: certificate, HeaderHash: certificate.Header.ComputeHash(), EncodedCertificate: batches[index].Certificate, Body: batches[index].Body,
-		}) {
+		}, isUnchecked) {
 			break
 		}
 		appendedBytes += len(batches[index].Certificate) + len(batches[index].Body)

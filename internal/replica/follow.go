@@ -59,7 +59,7 @@ func (r *Replica) isLogQueueFull() bool {
 func (r *Replica) appendBufferedBatches() (isExtended bool) {
 	for r.startup.pivot != nil && !r.isLogQueueFull() {
 		batch, found := r.log.TakeBuffered()
-		if !found || !r.appendBatch(batch) {
+		if !found || !r.appendBatch(batch, false) {
 			break
 		}
 		isExtended = true
@@ -68,9 +68,10 @@ func (r *Replica) appendBufferedBatches() (isExtended bool) {
 }
 
 // appendBatch reports whether batch, which is at the log's next height, extends the log.
-func (r *Replica) appendBatch(batch batchlog.Batch) bool {
+// isUnchecked marks a batch below the pivot whose votes are not verified, and which a verified one follows in the same write.
+func (r *Replica) appendBatch(batch batchlog.Batch, isUnchecked bool) bool {
 	height, pivot := batch.Certificate.Header.Height, &r.startup.pivot.Header
-	batch.RecordsProgress = r.config.RecordProgress != nil && r.machine.ShouldRecordBatch(height)
+	batch.RecordsProgress = !isUnchecked && r.config.RecordProgress != nil && r.machine.ShouldRecordBatch(height)
 	// A batch that conflicts with the record must not replace it.
 	for check := &r.recordCheck; check != nil; check = check.next {
 		check.compareHeader(&batch.Certificate.Header)
@@ -78,7 +79,7 @@ func (r *Replica) appendBatch(batch batchlog.Batch) bool {
 	batch.RecordsProgress = batch.RecordsProgress && !r.recordCheck.isReplaced
 	batch.UncheckedRecords = r.listUncheckedRecords()
 	err := r.log.Append(batch, pivot)
-	if err == nil && r.config.Verifier.IsBeforeTrustRoot(batch.Certificate.Header.Epoch) {
+	if err == nil && (isUnchecked || r.config.Verifier.IsBeforeTrustRoot(batch.Certificate.Header.Epoch)) {
 		r.refiller.storedVotes.addUnchecked(height, height)
 	}
 	switch executed := r.candidates.byHash[batch.HeaderHash]; {

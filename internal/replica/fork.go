@@ -107,7 +107,7 @@ func (r *Replica) compareLoggedBatches() {
 	search.isReading = true
 	r.offloadTask(func() {
 		for ; height > 0 && chain.HasHeight(height); height-- {
-			err := r.visitBatches(height, 1, func(certificate *protocol.Certificate, _ []byte) error {
+			err := r.visitBatches(r.readUncheckedBatches, height, 1, func(certificate *protocol.Certificate, _ []byte) error {
 				isShared = chain.ContainsHeader(&certificate.Header)
 				isDifferent = isDifferent || !isShared
 				return nil

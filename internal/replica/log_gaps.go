@@ -12,7 +12,8 @@ import (
 func newLogRefiller(r *Replica) logRefiller {
 	return logRefiller{
 		config: &r.config, getHighestCertificate: r.getTargetCertificate, requested: map[rangeSource]bool{},
-		listReportedRanges: r.listReportedRanges, isHeaderAttested: r.isHeaderAttested, storedVotes: newStoredVoteChecker(&r.config),
+		listReportedRanges: r.listReportedRanges, isHeaderAttested: r.isHeaderAttested,
+		storedVotes: newStoredVoteChecker(&r.config, func() bool { return r.log.IsResetting() }),
 		listMissing: func() protocol.BatchRanges {
 			if r.ledger == nil || r.log.IsResetting() {
 				return nil // A restore goes first, and may make the batches unnecessary.

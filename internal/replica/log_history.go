@@ -46,8 +46,19 @@ func (r *Replica) findStoredHeight() *protocol.BatchHeight {
 	return &height
 }
 
-// readLoggedBatches is storage.Log.ReadBatches that takes a pruned or missing batch from the history store.
+// readLoggedBatches is storage.Log.ReadBatches that takes a pruned or missing batch from the history store,
+// and that treats a batch with forged votes as damaged.
 func (r *Replica) readLoggedBatches(height protocol.BatchHeight, maxCount, maxBytes int) ([]storage.LoggedBatch, error) {
+	checkVotes := r.refiller.storedVotes.startRead()
+	batches, err := r.readUncheckedBatches(height, maxCount, maxBytes)
+	if err != nil {
+		return nil, err
+	}
+	return checkVotes(height, batches)
+}
+
+// readUncheckedBatches is readLoggedBatches for a reader that uses no vote.
+func (r *Replica) readUncheckedBatches(height protocol.BatchHeight, maxCount, maxBytes int) ([]storage.LoggedBatch, error) {
 	batches, err := r.config.Log.ReadBatches(height, maxCount, maxBytes)
 	if err != nil {
 		return r.readStoredBatches(err, height, maxCount, maxBytes)

@@ -42,7 +42,7 @@ func (r *Replica) checkBatchLinked(height protocol.BatchHeight) error {
 
 // readBatch is ReadBatch without checkBatchLinked.
 func (r *Replica) readBatch(height protocol.BatchHeight) (batch *engine.Batch, err error) {
-	err = r.visitBatches(height, 1, func(certificate *protocol.Certificate, body []byte) (err error) {
+	err = r.visitBatches(r.readLoggedBatches, height, 1, func(certificate *protocol.Certificate, body []byte) (err error) {
 		batch, err = r.decodeBatch(certificate, body)
 		return err
 	})
@@ -55,7 +55,11 @@ func (r *Replica) VisitBatch(height protocol.BatchHeight, visit func(certificate
 	if err := r.checkBatchLinked(height); err != nil {
 		return err
 	}
+	checkVotes := r.refiller.storedVotes.startRead()
 	visitLogged := func(batch storage.LoggedBatch) error {
+		if _, err := checkVotes(height, []storage.LoggedBatch{batch}); err != nil {
+			return err
+		}
 		certificate, err := r.decodeLoggedCertificate(height, bytes.Clone(batch.Certificate))
 		if err != nil {
 			return err
@@ -76,9 +80,12 @@ func (r *Replica) VisitBatch(height protocol.BatchHeight, visit func(certificate
 // batchVisitor receives a logged batch, whose body it must check against the certificate.
 type batchVisitor func(certificate *protocol.Certificate, encodedBody []byte) error
 
+// batchReader is readLoggedBatches or readUncheckedBatches.
+type batchReader func(first protocol.BatchHeight, maxCount, maxBytes int) ([]storage.LoggedBatch, error)
+
 // visitBatches calls visit for 1 to maxCount consecutive batches.
-func (r *Replica) visitBatches(first protocol.BatchHeight, maxCount int, visit batchVisitor) error {
-	logged, err := r.readLoggedBatches(first, maxCount, maxLogReadBytes)
+func (r *Replica) visitBatches(read batchReader, first protocol.BatchHeight, maxCount int, visit batchVisitor) error {
+	logged, err := read(first, maxCount, maxLogReadBytes)
 	if err != nil {
 		return err
 	}

@@ -196,7 +196,7 @@ func (f *logRefiller) abandonSource(source rangeSource) {
 func (f *logRefiller) recordProgress(source rangeSource, batchCount int) {
 	first := f.gap.Last + 1 - protocol.BatchHeight(batchCount)
 	f.config.Logger.Info("refilled the batch log", "first_height", first, "last_height", f.gap.Last)
-	f.storedVotes.forged = f.storedVotes.forged.Subtract(protocol.NewBatchRanges(first, f.gap.Last))
+	f.storedVotes.recordRefill(first, f.gap.Last)
 	f.gap.Last, f.deadline, f.transfer, f.sawRefusal = first-1, time.Time{}, nil, false
 	f.untried, f.probeHashes = append([]rangeSource{source}, f.listSources()...), nil
 	f.onStored(nil)

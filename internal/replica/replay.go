@@ -54,7 +54,7 @@ func (r *Replica) readTail(tail engine.Tail) {
 		committeeBatches = append(committeeBatches, batch)
 		return err
 	}
-	r.readForLedger(&r.startup.replay.isBusy, first, last, addBatch, func() {
+	r.readForLedger(&r.startup.replay.isBusy, r.readUncheckedBatches, first, last, addBatch, func() {
 		r.startup.replay.epoch = epoch
 		for _, batch := range committeeBatches {
 			r.learnEpochs(batch)

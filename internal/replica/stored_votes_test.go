@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -84,4 +85,90 @@ func TestForgedVotesBeforeTheTrustRootAreNoCopyUntilTheyAreRefilled(t *testing.T
 		}
 		return intact.FindFirstAbsent(1) > forgedHeights[1]
 	})
+}
+
+func TestVersion4JoinerServesNoTailBatchBeforeItHasVerifiedItsVotes(t *testing.T) {
+	isRejoining := false
+	c := launchCluster(t, func(config *Config) { config.IsRejoining = func() bool { return isRejoining } })
+	joiner, sources := c.nodes[0], c.nodes[1:]
+	var pivot *protocol.Header
+	for pivot == nil || pivot.ReplayFrom+3 > pivot.Height {
+		for range 5 {
+			require.NoError(t, sources[0].submitOperation(c.newTransfer(0, 1, 0)).Err)
+		}
+		pivot = &sources[0].getLatestSavepoint().Certificate.Header
+	}
+	validHeight, forgedHeight := pivot.ReplayFrom, pivot.ReplayFrom+1
+	certificate, body, err := sources[0].config.Log.ReadBatch(forgedHeight)
+	require.NoError(t, err)
+	for _, source := range sources {
+		source.storeForgedVotes(forgedHeight)
+	}
+
+	isRejoining = true
+	restartWithEmptyDisks([]*testNode{joiner})
+	c.waitUntil("ready joiner", func() bool { return joiner.Status().Phase == PhaseReady })
+	require.Equal(t, pivot.Height, joiner.startup.pivot.Header.Height)
+	c.RunFor(time.Second)
+
+	require.False(t, joiner.Status().IntactRanges.Contains(validHeight), "the check waits for the end of the rejoin")
+	_, err = joiner.ReadBatch(validHeight)
+	require.NoError(t, err)
+	_, err = joiner.ReadBatch(forgedHeight)
+	require.ErrorIs(t, err, storage.ErrCorrupt)
+	require.ErrorIs(t, joiner.VisitBatch(forgedHeight, func(*protocol.Certificate, []byte) error { return nil }), storage.ErrCorrupt)
+	served, err := joiner.catchUp.config.ReadBatches(validHeight, 3, 1<<20)
+	require.NoError(t, err)
+	require.Len(t, served, 1)
+	require.Empty(t, joiner.readRange(protocol.BatchRange{First: validHeight, Last: forgedHeight}))
+
+	c.waitUntil("missing batch", func() bool { return joiner.Status().MissingRanges.Contains(forgedHeight) })
+	require.True(t, joiner.Status().IntactRanges.Contains(validHeight))
+	header, err := sources[0].config.Log.ReadHeader(forgedHeight)
+	require.NoError(t, err)
+	require.NoError(t, sources[0].config.Log.Refill([]storage.Entry{
+		{Kind: storage.EntryBody, Height: forgedHeight, HeaderHash: header.ComputeHash(), Data: body},
+		{Kind: storage.EntryCertificate, Height: forgedHeight, HeaderHash: header.ComputeHash(), Data: certificate},
+	}))
+	c.waitUntil("refilled batch", func() bool { return joiner.Status().IntactRanges.Contains(forgedHeight) })
+	_, err = joiner.ReadBatch(forgedHeight)
+	require.NoError(t, err)
+}
+
+func TestVersion4RestartAdoptsNoCertificateWithForgedVotes(t *testing.T) {
+	for _, distance := range []protocol.BatchHeight{0, 1} {
+		t.Run(fmt.Sprintf("distanceFromTip=%d", distance), func(t *testing.T) {
+			c := launchCluster(t, func(config *Config) { config.IsRejoining = func() bool { return true } })
+			n := c.nodes[0]
+			n.waitForSavepoint()
+			for range 2 {
+				require.NoError(t, n.submitOperation(c.newTransfer(0, 1, 0)).Err)
+			}
+			n.loop.Stop()
+			forgedHeight := n.getLastLogHeight() - distance
+			require.Greater(t, forgedHeight, n.getLatestSavepoint().Header.Height)
+			n.storeForgedVotes(forgedHeight)
+
+			n.restartProcess()
+
+			c.waitUntil("ready node", func() bool {
+				for _, certificate := range []*protocol.Certificate{n.follower.applied, n.follower.machineTip, n.log.Tip()} {
+					if certificate != nil && certificate.Header.Height == forgedHeight {
+						require.NoError(t, c.nodes[1].config.Verifier.VerifyOldCertificate(certificate))
+					}
+				}
+				return n.Status().Phase == PhaseReady
+			})
+		})
+	}
+}
+
+func TestRejoinPostponesTheCheckOfStoredVotesForALimitedTime(t *testing.T) {
+	c := launchCluster(t, func(config *Config) { config.IsRejoining = func() bool { return true } })
+	n := c.nodes[0]
+	require.NoError(t, n.submitOperation(c.newTransfer(0, 1, 0)).Err)
+	n.restartProcess()
+	isCopy := func() bool { return n.Status().IntactRanges.Contains(1) }
+	require.False(t, c.RunUntil(maxVoteCheckDelay-time.Second, isCopy))
+	c.waitUntil("checked batch", isCopy)
 }

@@ -25,7 +25,7 @@ func TestParentHashesAuthenticateOnlyTheAncestorsOfTheAnchor(t *testing.T) {
 	anchor := current.CertifyBatch(protocol.Header{Height: 11, ReplayFrom: 1, Parent: header.ComputeHash()}, &protocol.Body{}).Certificate
 	fetcher := NewAncestryFetcher(&Config{Verifier: verifier})
 	verifyBatches := func(batches []Batch) error {
-		_, err := fetcher.config.VerifyResponse(&Response{From: 10, Batches: batches}, fetcher.HeaderChain)
+		_, err := fetcher.config.VerifyResponse(&Response{From: 10, Batches: batches}, fetcher.HeaderChain, nil)
 		return err
 	}
 	fetcher.SetAnchor(&anchor.Header)

@@ -13,10 +13,15 @@ import (
 // can authenticate the batches, it leads to a restore, like a pruned batch.
 var ErrBeforeTrustRoot = errors.New("the epoch is before the trust root")
 
-// VerifyResponse authenticates consecutive batches by their votes and by parent hashes.
-// It checks all votes, because every stored certificate is served as a proof and counts as a copy.
+// IsInTail reports whether header precedes pivot in the same epoch. pivot may be nil.
+func IsInTail(header, pivot *protocol.Header) bool {
+	return pivot != nil && header.Height < pivot.Height && header.Epoch == pivot.Epoch
+}
+
+// VerifyResponse authenticates consecutive batches by their votes and by parent hashes. It checks the votes of the last one,
+// and of all others that are not in the tail of deferringPivot, which may be nil. The caller must check the rest before it serves them.
 // The batches must agree with ancestors. If the last one precedes the trust root, the result ends at the last in ancestors.
-func (c *Config) VerifyResponse(response *Response, ancestors HeaderChain) ([]*protocol.Certificate, error) {
+func (c *Config) VerifyResponse(response *Response, ancestors HeaderChain, deferringPivot *protocol.Header) ([]*protocol.Certificate, error) {
 	linkedCount := 0
 	certificates := make([]*protocol.Certificate, len(response.Batches))
 	// unverified has the certificates whose votes are verified together, when the loop reaches the last batch.
@@ -55,7 +60,7 @@ func (c *Config) VerifyResponse(response *Response, ancestors HeaderChain) ([]*p
 			if err := c.Verifier.VerifyCertificate(certificate); err != nil {
 				return nil, err
 			}
-		} else if !c.Verifier.IsBeforeTrustRoot(header.Epoch) {
+		} else if !c.Verifier.IsBeforeTrustRoot(header.Epoch) && !IsInTail(header, deferringPivot) {
 			// Only parent hashes can authenticate a batch that precedes the trust root.
 			unverified = append(unverified, certificate)
 		}

@@ -21,16 +21,17 @@ func TestRetiredCommitteeCannotAuthenticateBatchOfLaterEpoch(t *testing.T) {
 		child := signers.CertifyBatch(protocol.Header{Height: 11, ReplayFrom: 1, Parent: parent.Certificate.Header.ComputeHash()}, &protocol.Body{})
 		_, err := config.VerifyResponse(&Response{From: 10, Batches: []Batch{
 			{codec.Encode(parent.Certificate), parent.Summary.Encoded}, {codec.Encode(child.Certificate), child.Summary.Encoded},
-		}}, HeaderChain{})
+		}}, HeaderChain{}, nil)
 		return err
 	}
 	require.NoError(t, verifyWithChild(current))
 	require.ErrorIs(t, verifyWithChild(retired), protocol.ErrInvalidCertificate)
 }
 
-func TestEveryFetchedBatchNeedsItsOwnVotes(t *testing.T) {
+func TestEveryFetchedBatchOutsideTheTailNeedsItsOwnVotes(t *testing.T) {
 	committee := protocoltest.NewCommittee(4, 1)
 	config := &Config{Verifier: committee.NewVerifier(t)}
+	var pivot *protocol.Header
 	verifyAltered := func(alteredHeight protocol.BatchHeight, alter func(*protocol.Certificate)) error {
 		response, header := &Response{From: 10}, protocol.Header{Height: 10, ReplayFrom: 1}
 		for ; header.Height <= 13; header.Height++ {
@@ -44,7 +45,7 @@ func TestEveryFetchedBatchNeedsItsOwnVotes(t *testing.T) {
 			header.Parent = batch.Certificate.Header.ComputeHash()
 			response.Batches = append(response.Batches, Batch{codec.Encode(batch.Certificate), batch.Summary.Encoded})
 		}
-		_, err := config.VerifyResponse(response, HeaderChain{})
+		_, err := config.VerifyResponse(response, HeaderChain{}, pivot)
 		return err
 	}
 	removeVotes := func(certificate *protocol.Certificate) { certificate.Votes = nil }
@@ -56,4 +57,12 @@ func TestEveryFetchedBatchNeedsItsOwnVotes(t *testing.T) {
 		require.ErrorIs(t, verifyAltered(height, removeVotes), protocol.ErrInvalidCertificate, height)
 		require.ErrorIs(t, verifyAltered(height, forgeVote), protocol.ErrInvalidCertificate, height)
 	}
+
+	pivot = &protocol.Header{Height: 12}
+	require.NoError(t, verifyAltered(11, forgeVote), "the caller verifies the votes of the tail")
+	require.ErrorIs(t, verifyAltered(12, forgeVote), protocol.ErrInvalidCertificate)
+	pivot.Height = 20
+	require.ErrorIs(t, verifyAltered(13, forgeVote), protocol.ErrInvalidCertificate, "the last batch authenticates the others")
+	pivot.Epoch = 1
+	require.ErrorIs(t, verifyAltered(11, forgeVote), protocol.ErrInvalidCertificate)
 }
