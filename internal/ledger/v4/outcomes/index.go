@@ -5,6 +5,7 @@ import (
 	"iter"
 	"maps"
 
+	"github.com/corvane-pay/cairn/internal/cpucache"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 )
@@ -31,6 +32,8 @@ const (
 	offsetBits   = 40
 	offsetMask   = 1<<offsetBits - 1
 	minSlotCount = 16
+	// prefetchDistance is the number of insertions whose cache misses overlap.
+	prefetchDistance = 12
 )
 
 // table is a hash table with linear probing, which is at most three quarters full.
@@ -68,6 +71,9 @@ func (x *index) insertEntries(entries []entry) {
 		t := x.tables[run[0].bucket]
 		t.reserveSlots()
 		for index := range run {
+			if index+prefetchDistance < len(run) {
+				cpucache.PrefetchValue(&t.slots[t.getHome(run[index+prefetchDistance].hash)])
+			}
 			t.insertSlot(run[index].hash | run[index].offset&offsetMask)
 		}
 		t.highestOffset = run[len(run)-1].offset

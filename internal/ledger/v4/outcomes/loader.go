@@ -1,6 +1,7 @@
 package outcomes
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -72,6 +73,18 @@ type Loader struct {
 
 	mutex  sync.Mutex
 	loaded []loadedPiece
+	// takenCount is the number of leading pieces that builder has been given. The call that sets isBuilding owns builder.
+	takenCount int
+	isBuilding bool
+	builder    logBuilder
+}
+
+// logBuilder indexes the pieces of a log in order.
+type logBuilder struct {
+	log *Log
+	// entries has the outcomes that log.index lacks.
+	entries []entry
+	err     error
 }
 
 type loadedPiece struct {
@@ -89,6 +102,9 @@ func NewLoader(state v4.LogState, outline []byte) (*Loader, error) {
 		reader.Failf("outline starts at segment %d, expected %d", frontier.Length(), state.ExpiredCount)
 	}
 	loader.frontiers = append(loader.frontiers, frontier)
+	loader.builder.log = NewLog()
+	loader.builder.log.state = state
+	loader.builder.log.tree.Reset(&frontier)
 	for _, piece := range loader.pieces {
 		if err := frontier.Extend(piece.End, codec.ReadArrays[v4.Hash](reader, accumulator.MaxCoverHashes)); err != nil {
 			reader.Failf("%v", err)
@@ -119,7 +135,8 @@ func (l *Loader) VerifyPiece(index int, segments [][]byte) ([]v4.Hash, error) {
 	return leaves, nil
 }
 
-// AddPiece is VerifyPiece, and retains the bytes of valid segments.
+// AddPiece is VerifyPiece, and retains the bytes of valid segments. It indexes each piece as soon as all earlier ones
+// are there, so that little is left for Finish.
 func (l *Loader) AddPiece(index int, segments [][]byte) error {
 	leaves, err := l.VerifyPiece(index, segments)
 	if err != nil {
@@ -128,58 +145,63 @@ func (l *Loader) AddPiece(index int, segments [][]byte) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.loaded[index] = loadedPiece{slices.Clone(segments), leaves}
+	for !l.isBuilding && l.takenCount < len(l.loaded) && l.loaded[l.takenCount].segments != nil {
+		next := l.loaded[l.takenCount]
+		l.isBuilding = true
+		l.takenCount++
+		l.mutex.Unlock()
+		l.builder.addPiece(next)
+		l.mutex.Lock()
+		l.isBuilding = false
+	}
 	return nil
 }
 
-// Finish indexes the segments and returns the log, or an error if a piece is missing.
+// Finish returns the log, or an error if a piece is missing. It must not run concurrently with AddPiece.
 func (l *Loader) Finish() (*Log, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	log := NewLog()
-	log.state = l.state
-	log.tree.Reset(&l.frontiers[0])
-	offset := l.state.Segments.Bytes
-	for index, piece := range l.loaded {
-		if piece.segments == nil {
-			return nil, fmt.Errorf("outcome log lacks segments %d to %d", l.pieces[index].Start, l.pieces[index].End-1)
-		}
-		log.tree.AppendLeaves(piece.leaves)
-		for _, data := range piece.segments {
-			offset -= uint64(len(data))
-		}
+	if l.takenCount < len(l.pieces) {
+		missing := l.pieces[l.takenCount]
+		return nil, fmt.Errorf("outcome log lacks segments %d to %d", missing.Start, missing.End-1)
 	}
-	var entries []entry
-	for _, piece := range l.loaded {
-		for _, data := range piece.segments {
-			var err error
-			if entries, err = log.appendSegment(entries, offset, data); err != nil {
-				return nil, err
-			}
-			offset += uint64(len(data))
-			if len(entries) >= indexBatchEntries {
-				log.index.insertEntries(entries)
-				entries = entries[:0]
-			}
-		}
+	if l.builder.err != nil {
+		return nil, l.builder.err
 	}
-	log.index.insertEntries(entries)
-	return log, nil
+	l.builder.flushEntries()
+	return l.builder.log, nil
 }
 
-// appendSegment adds a segment to l, and appends its index entries to entries.
-func (l *Log) appendSegment(entries []entry, offset uint64, data []byte) ([]entry, error) {
-	reader, added := codec.NewReader(data), segment{offset: offset, data: data}
-	added.Decode(reader)
-	var outcome v4.Outcome
-	for reader.Remaining() > 0 {
-		start := reader.Offset()
-		outcome.OutcomeKey.Decode(reader)
-		entries = append(entries, entry{getBucket(outcome.ID), l.index.hashKey(reader.SliceFrom(start)), offset + uint64(start)})
-		outcome.DecodeValue(reader)
+func (b *logBuilder) addPiece(piece loadedPiece) {
+	b.log.tree.AppendLeaves(piece.leaves)
+	for _, data := range piece.segments {
+		b.err = cmp.Or(b.err, b.addSegment(data))
+		if len(b.entries) >= indexBatchEntries {
+			b.flushEntries()
+		}
 	}
-	if err := reader.Finish(); err != nil {
-		return nil, fmt.Errorf("certified outcome segment of batch %d: %w", added.Height, err)
+}
+
+func (b *logBuilder) flushEntries() {
+	b.log.index.insertEntries(b.entries)
+	b.entries = b.entries[:0]
+}
+
+func (b *logBuilder) addSegment(data []byte) error {
+	log, reader := b.log, codec.NewReader(data)
+	added := segment{offset: log.endOffset, data: data}
+	if added.Decode(reader); reader.Err() != nil {
+		return fmt.Errorf("certified outcome segment: %w", reader.Err())
 	}
-	l.segments = append(l.segments, added)
-	return entries, nil
+	for start := reader.Offset(); start < len(data); {
+		id, keyBytes, size := v4.MeasureOutcome(data[start:])
+		if size == 0 {
+			return fmt.Errorf("certified outcome segment of batch %d: %w at byte %d", added.Height, codec.ErrMalformed, start)
+		}
+		b.entries = append(b.entries, entry{getBucket(*id), log.index.hashKey(data[start : start+keyBytes]), added.offset + uint64(start)})
+		start += size
+	}
+	log.segments = append(log.segments, added)
+	log.endOffset += uint64(len(data))
+	return nil
 }

@@ -23,11 +23,13 @@ type Log struct {
 	segments []segment
 	tree     accumulator.Tree
 	index    index
+	// endOffset is the offset of the next segment.
+	endOffset uint64
 }
 
 type segment struct {
 	v4.SegmentHeader
-	// offset is the total size of all earlier segments.
+	// offset is the total size of the earlier segments that this Log has had.
 	offset uint64
 	data   []byte
 }
@@ -94,7 +96,7 @@ func (u *Update) AddOutcome(outcome *v4.Outcome) {
 	u.data = outcome.OutcomeKey.AppendTo(u.data)
 	hash := u.log.index.hashKey(u.data[start:])
 	u.data = outcome.AppendValue(u.data)
-	u.entries = append(u.entries, entry{getBucket(outcome.ID), hash, u.base.Segments.Bytes + uint64(start)})
+	u.entries = append(u.entries, entry{getBucket(outcome.ID), hash, u.log.endOffset + uint64(start)})
 }
 
 // Finish returns the state of the log after the batch.
@@ -119,7 +121,8 @@ func (l *Log) Commit(update *Update) (data []byte) {
 	}
 	if len(update.entries) > 0 {
 		data = slices.Clone(update.data)
-		l.segments = append(l.segments, segment{update.header, l.state.Segments.Bytes, data})
+		l.segments = append(l.segments, segment{update.header, l.endOffset, data})
+		l.endOffset += uint64(len(data))
 		l.tree.AppendLeaves([]v4.Hash{update.leaf})
 		l.index.insertEntries(update.entries)
 	}
