@@ -20,6 +20,9 @@ type restoreSlot struct {
 func (r *restoreSlot) releaseSlot() {
 	if !r.isReleased {
 		r.isReleased = true
+		if config := &r.service.config; config.NewTransfer != nil {
+			config.Budget.preliminary.removePartition(config.Partition) // No partition waits for a stalled prefetch.
+		}
 		r.service.config.Budget.restores.releaseSlot()
 	}
 }

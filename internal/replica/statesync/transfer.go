@@ -38,6 +38,8 @@ type Attempt struct {
 	Announce func(proceed func())
 	// Finish reports that the pivot is the store's savepoint, or an error. ErrNoSource starts another search.
 	Finish func(error)
+	// Prefetch, if set, offers the transfer to store only the records, without Announce.
+	Prefetch *Prefetch
 }
 
 // RefusalRule says when a transfer may continue without the chains that no source serves.
@@ -59,7 +61,7 @@ func (r RefusalRule) HaveEnoughFailed(failedCount, sourceCount int) bool {
 }
 
 func (s *Service) mayUseLatePivot() bool {
-	return s.config.NewTransfer == nil && len(s.config.Store.ListSavepoints()) == 0
+	return len(s.config.Store.ListSavepoints()) == 0
 }
 
 // startTransfer downloads pivot from sources. mostSources is the number of peers with any one pivot.
@@ -72,7 +74,8 @@ func (s *Service) startTransfer(attempt *restore, pivot *protocol.Certificate, s
 		return
 	}
 	attempt.transfer = s.config.NewTransfer(&Attempt{
-		Pivot: pivot, Sources: sources, Refusal: rule, Rank: s.downloadRank, Progress: &s.progress,
+		Prefetch: s.offerPrefetch(attempt, pivot, rule, mostSources),
+		Pivot:    pivot, Sources: sources, Refusal: rule, Rank: s.downloadRank, Progress: &s.progress,
 		Announce: func(proceed func()) { attempt.callbacks.OnPivot(pivot, proceed) },
 		Finish:   func(err error) { s.finishRestore(attempt, err) },
 	})

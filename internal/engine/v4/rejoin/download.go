@@ -53,7 +53,8 @@ type download struct {
 	rank     int
 	refusal  statesync.RefusalRule
 	progress *statesync.Progress
-	// swarm is nil for a repair.
+	// isOfPivot is false for a repair. swarm is set only for a restore.
+	isOfPivot bool
 	swarm     *swarm
 	isRunning bool
 	sources   sourceSet
@@ -202,7 +203,7 @@ func (d *download) retryItems(items []item, failedSources []*source) []*unit {
 		retried.failedSources = failedSources
 		return []*unit{retried}
 	}
-	if d.swarm != nil && d.sources.isPivotExpired() {
+	if d.isOfPivot && d.sources.isPivotExpired() {
 		d.fail(fmt.Errorf("%w: most sources have dropped the pivot", statesync.ErrNoSource))
 		return nil
 	}

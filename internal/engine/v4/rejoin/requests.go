@@ -46,7 +46,7 @@ func (d *download) requestUnits() {
 	}
 	config := &d.service.config
 	rank := d.rank
-	if d.swarm != nil && len(d.urgent) > 0 && len(d.bulk) == 0 && len(d.requests) == 0 {
+	if d.isOfPivot && len(d.urgent) > 0 && len(d.bulk) == 0 && len(d.requests) == 0 {
 		rank = 0 // The short steps at the start of a partition then overlap the download of an earlier one.
 	}
 	d.isAwaitingSlot = true

@@ -43,6 +43,10 @@ func decodeHeader(network *protocol.Network, pivot *protocol.Header, answer []by
 	return header, err
 }
 
+func newPieceUnit(index int, piece *manifest.Piece) *unit {
+	return newUnit(item{kind: itemPiece, index: uint64(index), estimatedBytes: int(piece.Root.Count) * chainBytes})
+}
+
 // startLoader returns the units of all pieces.
 func (r *restore) startLoader() (result outcome) {
 	config := &r.service.config
@@ -55,7 +59,7 @@ func (r *restore) startLoader() (result outcome) {
 	r.loader = loader
 	r.mutex.Unlock()
 	for index, piece := range r.header.outline.Pieces {
-		added := newUnit(item{kind: itemPiece, index: uint64(index), estimatedBytes: int(piece.Root.Count) * chainBytes})
+		added := newPieceUnit(index, &piece)
 		added.isLocal = r.findLocalPiece(&piece) >= 0
 		result.units = append(result.units, added)
 	}
@@ -120,16 +124,22 @@ func (r *restore) storeAnswers(items []item, answers [][]byte, failureCount int)
 		failure = r.storePiece(int(requested.index), answer, &result)
 	}
 	if result.failures = []error{failure}; failure == nil && requested.kind != itemHeader {
-		result.doneBytes = uint64(requested.estimatedBytes)
+		result.doneBytes += uint64(requested.estimatedBytes)
 	}
 	return result
 }
 
 func (r *restore) planMaps(result *outcome, roots []durable.MapRoot) {
+	result.newBytes += sumBytes(roots)
+	roots = slices.DeleteFunc(roots, func(root durable.MapRoot) bool {
+		isStored := r.prefetched.containsRoot(&root)
+		if isStored {
+			r.pages.keepMap(root.ID)
+			result.doneBytes += root.Ref.Bytes
+		}
+		return isStored
+	})
 	result.units = append(result.units, r.pages.planUnits(roots, true)...)
-	for _, root := range roots {
-		result.newBytes += root.Ref.Bytes
-	}
 }
 
 // storeHeader, storePiece and storeOutcomes return why an answer is invalid, and otherwise add to result.

@@ -1,4 +1,4 @@
-// Package rejoin copies the savepoints of protocol version 4 between nodes, in one pass. A joiner loads what it
+// Package rejoin copies the savepoints of protocol version 4 between nodes. A joiner loads what it
 // receives into its final memory, and serves it to other joiners at once. docs/internals/rejoin.md describes it.
 //
 // Package statesync chooses the pivot, holds the leases and paces the sources. A Service is confined to its
@@ -47,6 +47,8 @@ type Service struct {
 	// restore is the latest one, until it ends. state is the result of the last that succeeded, until TakeState.
 	restore *restore
 	state   *durable.State
+	// prefetched is the result of a prefetch, until a restore commits or is canceled.
+	prefetched storedRoots
 	// downloads has those of the restore and of the repairs that are running.
 	downloads          []*download
 	isRenewalScheduled bool
@@ -59,7 +61,7 @@ func New(config Config) *Service {
 	s.pivots = statesync.New(statesync.Config{
 		Partition: config.Partition, Verifier: config.Verifier, Loop: config.Loop, Store: config.Store.Pages,
 		Sender: config.Sender, Budget: config.Budget, Logger: config.Logger, Rand: config.Rand, Options: config.Options,
-		NewTransfer: s.startRestore,
+		NewTransfer: s.startTransfer,
 	})
 	return s
 }
@@ -137,7 +139,7 @@ func (s *Service) AreCheckpointsRequested() bool { return false }
 
 // Restore implements engine.SnapshotSink.
 func (s *Service) Restore(callbacks engine.RestoreCallbacks) {
-	s.pivots.CancelRestore()
+	s.CancelRestore()
 	s.pivots.Restore(statesync.RestoreCallbacks{
 		IsAcceptable: callbacks.IsAcceptable, IsLinked: callbacks.IsLinked, OnRejected: callbacks.OnRejected,
 		OnPivot: callbacks.OnPivot, OnDone: callbacks.OnDone, CountUnreplayed: callbacks.CountUnreplayed,
@@ -151,7 +153,10 @@ func (s *Service) TakeState() (state *durable.State) {
 }
 
 // CancelRestore implements engine.SnapshotSink.
-func (s *Service) CancelRestore() { s.pivots.CancelRestore() }
+func (s *Service) CancelRestore() {
+	s.pivots.CancelRestore()
+	s.prefetched = nil
+}
 
 // IsSearching implements engine.SnapshotSink.
 func (s *Service) IsSearching() bool { return s.pivots.IsSearching() }

@@ -166,7 +166,7 @@ func (s *testState) addMapChange(id durable.MapID, current merkle.Map) {
 	s.savedRoots[id] = current.Root()
 }
 
-// addBatch certifies a batch of partition 0 with operations, and checkpoints their chains. No message is ever acknowledged.
+// addBatch certifies a batch of partition 0 with operations, and checkpoints their chains, except busyChain. No message is ever acknowledged.
 // With parksMessages, the partition's messages to itself arrive: those to open chains are parked, and the others refunded.
 func (s *testState) addBatch(parksMessages bool, operations ...protocol.Operation) {
 	parent := s.executor.Header()
@@ -179,7 +179,9 @@ func (s *testState) addBatch(parksMessages bool, operations ...protocol.Operatio
 		operation := &operations[index]
 		operation.ID = protocol.ComposeOperationID(header.Timestamp, entropy)
 		input.Operations = append(input.Operations, partition.Request{Operation: operation, Digest: operation.ComputeDigest(header.Network), Key: ownerKey})
-		input.Checkpoints = append(input.Checkpoints, operation.Chain)
+		if operation.Chain != busyChain {
+			input.Checkpoints = append(input.Checkpoints, operation.Chain)
+		}
 	}
 	if parksMessages {
 		input.Skip = func(chain protocol.ChainID) bool { return chain < unopenedChain }
@@ -220,6 +222,7 @@ func (s *testState) addSavepoint() {
 const (
 	// payrollChain has an unfinished record in several parts after addTraffic.
 	payrollChain  protocol.ChainID = 7
+	busyChain     protocol.ChainID = 199
 	unopenedChain protocol.ChainID = 1 << 40
 )
 
