@@ -96,7 +96,7 @@ func TestVersion4JoinerServesNoTailBatchBeforeItHasVerifiedItsVotes(t *testing.T
 		for range 5 {
 			require.NoError(t, sources[0].submitOperation(c.newTransfer(0, 1, 0)).Err)
 		}
-		pivot = &sources[0].getLatestSavepoint().Certificate.Header
+		pivot = &sources[0].getLatestSavepoint().Header
 	}
 	validHeight, forgedHeight := pivot.ReplayFrom, pivot.ReplayFrom+1
 	certificate, body, err := sources[0].config.Log.ReadBatch(forgedHeight)
