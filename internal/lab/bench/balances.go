@@ -2,38 +2,87 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"maps"
+	"hash/maphash"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/lab/loadgen"
 	"github.com/corvane-pay/cairn/internal/lab/loadhistory"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
+// maxAgreedChains is the size of a network above which one node lists each page of balances, instead of f+1.
+const maxAgreedChains = 1 << 20
+
 // balanceModel derives every chain's balance from its opening balance and the results
-// that the generator received. Its keys never change, so it needs no lock.
-type balanceModel map[client.ChainID]*expectedBalance
+// that the generator received. Its chains never change, so it needs no lock.
+type balanceModel struct {
+	// chains has, in ascending order, those that the load can use. expected is parallel to it.
+	chains   []client.ChainID
+	expected []expectedBalance
+	// otherChecksum is that of the opening balances.
+	otherChecksum uint64
+}
 
 // expectedBalance is the range from minimum to minimum + uncertainty, modulo 2^64.
 // Only a payment without a final result adds uncertainty.
 type expectedBalance struct{ minimum, uncertainty atomic.Uint64 }
 
-func newBalanceModel(opening map[client.ChainID]uint64) balanceModel {
-	model := make(balanceModel, len(opening))
-	for chain, balance := range opening {
-		model[chain] = new(expectedBalance)
-		model[chain].minimum.Store(balance)
-	}
-	return model
+// balanceListing has the balances of some chains, and a checksum of those of all others.
+type balanceListing struct {
+	// balances and isListed are parallel to chains, which is in ascending order.
+	chains        []client.ChainID
+	balances      []uint64
+	isListed      []bool
+	otherChecksum atomic.Uint64
+	listedCount   atomic.Int64
 }
 
-func (m balanceModel) applyResult(attempt *loadhistory.Payment) {
-	sender, recipient, amount := m[attempt.Sender], m[attempt.Recipient], uint64(attempt.Amount)
+// checksumSeed makes changes of several balances cancel only by chance.
+var checksumSeed = maphash.MakeSeed()
+
+func newBalanceListing(chains []client.ChainID) *balanceListing {
+	return &balanceListing{chains: chains, balances: make([]uint64, len(chains)), isListed: make([]bool, len(chains))}
+}
+
+// addChains is safe for concurrent use with distinct chains.
+func (l *balanceListing) addChains(chains []*cairnv1.Chain) {
+	var checksum uint64
+	for _, chain := range chains {
+		if index, found := slices.BinarySearch(l.chains, client.ChainID(chain.Id)); found {
+			l.balances[index], l.isListed[index] = chain.Balance, true
+		} else {
+			checksum += chain.Balance * (maphash.Comparable(checksumSeed, chain.Id) | 1)
+		}
+	}
+	l.otherChecksum.Add(checksum)
+	l.listedCount.Add(int64(len(chains)))
+}
+
+func newBalanceModel(opening *balanceListing) (*balanceModel, error) {
+	model := &balanceModel{opening.chains, make([]expectedBalance, len(opening.chains)), opening.otherChecksum.Load()}
+	for index, balance := range opening.balances {
+		if !opening.isListed[index] {
+			return nil, fmt.Errorf("the network does not list chain %d", opening.chains[index])
+		}
+		model.expected[index].minimum.Store(balance)
+	}
+	return model, nil
+}
+
+// getExpected needs one of m.chains.
+func (m *balanceModel) getExpected(chain client.ChainID) *expectedBalance {
+	index, _ := slices.BinarySearch(m.chains, chain)
+	return &m.expected[index]
+}
+
+func (m *balanceModel) applyResult(attempt *loadhistory.Payment) {
+	sender, recipient, amount := m.getExpected(attempt.Sender), m.getExpected(attempt.Recipient), uint64(attempt.Amount)
 	switch client.Status(attempt.Status) {
 	case client.StatusCredited:
 		sender.minimum.Add(-amount)
@@ -48,34 +97,36 @@ func (m balanceModel) applyResult(attempt *loadhistory.Payment) {
 	}
 }
 
-// compareBalances returns an error unless closing has the expected balance for every chain of the model.
-func (m balanceModel) compareBalances(closing map[client.ChainID]uint64) error {
+// compareBalances returns an error unless closing, a listing of m.chains, has the expected balance for every chain.
+func (m *balanceModel) compareBalances(closing *balanceListing) error {
 	var mismatches failureCount
-	for _, chain := range slices.Sorted(maps.Keys(m)) {
-		minimum := m[chain].minimum.Load()
-		if balance, found := closing[chain]; !found {
+	for index, chain := range m.chains {
+		minimum, balance := m.expected[index].minimum.Load(), closing.balances[index]
+		if !closing.isListed[index] {
 			mismatches.addFailure(fmt.Errorf("chain %d is no longer listed", chain))
-		} else if balance-minimum > m[chain].uncertainty.Load() {
+		} else if balance-minimum > m.expected[index].uncertainty.Load() {
 			mismatches.addFailure(fmt.Errorf("chain %d has balance %d, expected %d", chain, balance, minimum))
 		}
+	}
+	if closing.otherChecksum.Load() != m.otherChecksum {
+		mismatches.addFailure(errors.New("the balance of a chain that the load does not use has changed"))
 	}
 	return mismatches.buildError("balances differ from the results of the payments")
 }
 
-// listBalances returns the balance of every chain, at or after the batches of heads.
-func listBalances(ctx context.Context, network *client.Client, heads []PartitionSample) (map[client.ChainID]uint64, error) {
-	var mutex sync.Mutex
-	balances := map[client.ChainID]uint64{}
+// listBalances reads the balance of every chain, at or after the batches of heads.
+func listBalances(ctx context.Context, network *client.Client, heads []PartitionSample, accounts []loadgen.Account) (*balanceListing, error) {
+	chains := make([]client.ChainID, len(accounts))
+	for index := range accounts {
+		chains[index] = accounts[index].ID
+	}
+	listing := newBalanceListing(chains)
 	group, ctx := errgroup.WithContext(ctx)
 	for partition, head := range heads {
-		options := client.ReadOptions{MinBatchHeight: client.BatchHeight(head.BatchHeight)}
+		options := client.ReadOptions{MinBatchHeight: client.BatchHeight(head.BatchHeight), AllowStale: len(accounts) > maxAgreedChains}
 		group.Go(func() error {
 			return network.ListChains(ctx, client.PartitionID(partition), options, func(page *cairnv1.ListChainsResponse) error {
-				mutex.Lock()
-				defer mutex.Unlock()
-				for _, chain := range page.Chains {
-					balances[client.ChainID(chain.Id)] = chain.Balance
-				}
+				listing.addChains(page.Chains)
 				return nil
 			})
 		})
@@ -83,5 +134,5 @@ func listBalances(ctx context.Context, network *client.Client, heads []Partition
 	if err := group.Wait(); err != nil {
 		return nil, fmt.Errorf("list balances: %w", err)
 	}
-	return balances, nil
+	return listing, nil
 }

@@ -28,16 +28,29 @@ func requireOutcome(t *testing.T, expected string, err error) {
 
 func TestBalancesMayDifferOnlyByPaymentsWithoutFinalResult(t *testing.T) {
 	type balances = map[client.ChainID]uint64
-	model := newBalanceModel(balances{1: 100, 2: 0, 3: 0})
+	list := func(listed balances) *balanceListing {
+		listing := newBalanceListing([]client.ChainID{1, 2, 3})
+		for chain, balance := range listed {
+			listing.addChains([]*cairnv1.Chain{{Id: uint64(chain), Balance: balance}})
+		}
+		return listing
+	}
+	_, err := newBalanceModel(list(balances{1: 100}))
+	require.ErrorContains(t, err, "does not list chain 2")
+	model, err := newBalanceModel(list(balances{1: 100, 2: 0, 3: 0, 8: 7, 9: 7}))
+	require.NoError(t, err)
+	require.ErrorContains(t, model.compareBalances(list(balances{1: 100, 2: 0, 3: 0, 8: 6, 9: 8})), "the load does not use")
+	model, err = newBalanceModel(list(balances{1: 100, 2: 0, 3: 0}))
+	require.NoError(t, err)
 	model.applyResult(&loadhistory.Payment{Sender: 1, Recipient: 2, Amount: 10, Status: "credited"})
 	model.applyResult(&loadhistory.Payment{Sender: 1, Recipient: 2, Amount: 20, Status: "expired"})
 	model.applyResult(&loadhistory.Payment{Sender: 1, Recipient: 3, Amount: 5, Status: "unknown"})
 
-	require.NoError(t, model.compareBalances(balances{1: 90, 2: 10, 3: 0}))
-	require.NoError(t, model.compareBalances(balances{1: 85, 2: 10, 3: 5}))
-	require.ErrorContains(t, model.compareBalances(balances{1: 80, 2: 20, 3: 0}), "2 balances differ")
-	require.ErrorContains(t, model.compareBalances(balances{1: 90, 2: 0, 3: 0}), "chain 2 has balance 0, expected 10")
-	require.ErrorContains(t, model.compareBalances(balances{1: 90, 2: 10}), "chain 3 is no longer listed")
+	require.NoError(t, model.compareBalances(list(balances{1: 90, 2: 10, 3: 0})))
+	require.NoError(t, model.compareBalances(list(balances{1: 85, 2: 10, 3: 5})))
+	require.ErrorContains(t, model.compareBalances(list(balances{1: 80, 2: 20, 3: 0})), "2 balances differ")
+	require.ErrorContains(t, model.compareBalances(list(balances{1: 90, 2: 0, 3: 0})), "chain 2 has balance 0, expected 10")
+	require.ErrorContains(t, model.compareBalances(list(balances{1: 90, 2: 10})), "chain 3 is no longer listed")
 }
 
 func TestSampledCreditMustAgreeWithItsReceipt(t *testing.T) {

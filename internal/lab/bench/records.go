@@ -46,7 +46,11 @@ type recordIndex struct {
 
 func newRecordSampler(network *client.Client, directory *netdir.Directory) *recordSampler {
 	r := &recordSampler{client: network, partitions: make([]recordIndex, directory.Genesis.PartitionCount)}
-	for account, err := range genesis.IterateFile(filepath.Join(directory.Path, netdir.AccountsFile)) {
+	path := filepath.Join(directory.Path, netdir.AccountsFile)
+	if derivation, _ := genesis.ReadDerivation(path); derivation != nil { // The iteration reports an error.
+		return r
+	}
+	for account, err := range genesis.IterateFile(path) {
 		if err != nil {
 			r.indexErr = fmt.Errorf("choose records: %w", err)
 			break

@@ -137,10 +137,12 @@ func (s *Session) wipeUnderLoad(ctx context.Context, run *loadgen.Run, options R
 	wipes := []Wipe{}
 	for index, delay := range options.WipeAfter {
 		s.printStep("Running %.0f payments/s for %s", s.config.Profile.Rate, delay)
-		if err := async.Sleep(ctx, delay+time.Duration(random.Int64N(int64(s.directory.Genesis.SavepointInterval)))); err != nil {
+		delay += time.Duration(random.Int64N(int64(s.directory.Genesis.SavepointInterval)))
+		usualCores, err := s.sleepAndMeasureCores(ctx, s.listJoiners(options), delay)
+		if err != nil {
 			return wipes, err
 		}
-		wipe, err := s.measureWipe(ctx, run, options)
+		wipe, err := s.measureWipe(ctx, run, options, usualCores)
 		if err != nil {
 			return wipes, fmt.Errorf("rejoin: %w", err)
 		}

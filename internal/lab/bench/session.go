@@ -68,7 +68,7 @@ type Session struct {
 	diagnosis *diagnosis
 	collector *breakdown.Collector
 	// balances is nil until the measurement begins.
-	balances  balanceModel
+	balances  *balanceModel
 	credits   creditSampler
 	forgeries forger
 	readers   readerState
@@ -156,7 +156,7 @@ type NetworkSize struct {
 
 // DescribeNetwork returns the size of the session's network.
 func (s *Session) DescribeNetwork() NetworkSize {
-	return NetworkSize{len(s.listValidators()), len(s.directory.Nodes), s.directory.Genesis.PartitionCount, len(s.accounts)}
+	return NetworkSize{len(s.listValidators()), len(s.directory.Nodes), s.directory.Genesis.PartitionCount, max(len(s.accounts), int(s.directory.Genesis.ChainCount))}
 }
 
 // listValidators returns the nodes of each validator, in the order of the nodes file.

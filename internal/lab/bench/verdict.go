@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"time"
-
-	"github.com/corvane-pay/cairn/client"
 )
 
 // failedRunIdleTimeout bounds the wait for an idle network after a run has failed.
@@ -40,7 +38,7 @@ func (s *Session) waitUntilIdle(ctx context.Context) error {
 }
 
 // readIdleBalances returns every balance, once no payment is in progress. It waits up to idleTimeout for that.
-func (s *Session) readIdleBalances(ctx context.Context, idleTimeout time.Duration) (map[client.ChainID]uint64, error) {
+func (s *Session) readIdleBalances(ctx context.Context, idleTimeout time.Duration) (*balanceListing, error) {
 	idleContext, cancelWait := context.WithTimeout(ctx, idleTimeout)
 	defer cancelWait()
 	if err := s.waitUntilIdle(idleContext); err != nil {
@@ -48,7 +46,7 @@ func (s *Session) readIdleBalances(ctx context.Context, idleTimeout time.Duratio
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.config.Timeout)
 	defer cancel()
-	return listBalances(ctx, s.client, s.monitor.buildSample().Partitions)
+	return listBalances(ctx, s.client, s.monitor.buildSample().Partitions, s.accounts)
 }
 
 // beginMeasurement starts to observe the nodes, ages the network and reads the opening
@@ -69,12 +67,9 @@ func (s *Session) beginMeasurement(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for _, account := range s.accounts {
-		if _, found := opening[account.ID]; !found {
-			return fmt.Errorf("the network does not list chain %d", account.ID)
-		}
+	if s.balances, err = newBalanceModel(opening); err != nil {
+		return err
 	}
-	s.balances = newBalanceModel(opening)
 	_ = s.monitor.takeLapses() // They precede the measurement.
 	return nil
 }
@@ -86,7 +81,7 @@ func (s *Session) endMeasurement(ctx context.Context, missedLimits []string, run
 	verdict.ReaderReport = s.readers.latest
 	failures := []error{runErr, s.readers.wrongAnswers.buildError("reads or watched blocks were out of order")}
 	if s.balances != nil {
-		s.printStep("Comparing %d balances", len(s.balances))
+		s.printStep("Comparing %d balances", s.DescribeNetwork().Chains)
 		failures = append(failures, s.forgeries.checkRefusals(), s.credits.checkSamples())
 		idleTimeout := s.config.Timeout
 		if runErr != nil {
@@ -99,7 +94,7 @@ func (s *Session) endMeasurement(ctx context.Context, missedLimits []string, run
 			failures = append(failures, fmt.Errorf("the balances were not compared: %w", err))
 		} else {
 			failures = append(failures, s.balances.compareBalances(closing))
-			verdict.Checked.Balances = len(s.balances)
+			verdict.Checked.Balances = int(closing.listedCount.Load())
 		}
 	}
 	verdict.Checked.Credits = s.credits.verifiedCount.Load()

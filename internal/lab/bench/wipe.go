@@ -49,6 +49,8 @@ type Wipe struct {
 	// their mean CPU time. Both are absent if the operator wipes the nodes.
 	PeakMemoryBytes uint64  `json:"peak_memory_bytes,omitempty"`
 	CPUSeconds      float64 `json:"cpu_seconds,omitempty"`
+	// VotingCPUSeconds estimates the part of CPUSeconds that partitions used once they were ready, at the nodes' rate before the wipe.
+	VotingCPUSeconds float64 `json:"voting_cpu_seconds,omitempty"`
 	// PlainWriteSeconds is the time to copy DownloadedBytes to the same disks, likewise.
 	PlainWriteSeconds float64 `json:"plain_write_seconds,omitempty"`
 	// ReplaySeconds is the time of an archive from an empty disk to ready.
@@ -70,7 +72,16 @@ func (s *Session) listJoiners(options RejoinOptions) (joiners []netdir.Node) {
 	return joiners
 }
 
-func (s *Session) measureWipe(ctx context.Context, run *loadgen.Run, options RejoinOptions) (Wipe, error) {
+// sleepAndMeasureCores waits for duration, and returns the mean number of cores that one of nodes has used meanwhile, or 0.
+func (s *Session) sleepAndMeasureCores(ctx context.Context, nodes []netdir.Node, duration time.Duration) (float64, error) {
+	startedAt, before := time.Now(), s.measureUsage(ctx, nodes)
+	if err := async.Sleep(ctx, duration-time.Since(startedAt)); err != nil {
+		return 0, err
+	}
+	return max(s.measureUsage(ctx, nodes).CPUSeconds-before.CPUSeconds, 0) / time.Since(startedAt).Seconds() / float64(len(nodes)), nil
+}
+
+func (s *Session) measureWipe(ctx context.Context, run *loadgen.Run, options RejoinOptions, usualCores float64) (Wipe, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.config.Timeout)
 	defer cancel()
 	joiners := s.listJoiners(options)
@@ -93,6 +104,10 @@ func (s *Session) measureWipe(ctx context.Context, run *loadgen.Run, options Rej
 		if seconds > wipe.Seconds {
 			wipe.Seconds, wipe.Stages = seconds, node.stages
 		}
+		for _, stages := range node.stages {
+			readySeconds := readyAt.Sub(node.startedAt).Seconds() - stages.ReadySeconds
+			wipe.VotingCPUSeconds += usualCores * readySeconds / float64(len(node.stages)*len(joiners))
+		}
 		wipe.bytesByAddress[joiners[index].APIAddress] = node.downloadedBytes
 		wipe.RestoreSeconds = max(wipe.RestoreSeconds, node.restoredAt.Sub(node.startedAt).Seconds())
 		wipe.DownloadedBytes += node.downloadedBytes
@@ -100,6 +115,7 @@ func (s *Session) measureWipe(ctx context.Context, run *loadgen.Run, options Rej
 	}
 	usage := s.measureUsage(ctx, joiners)
 	wipe.PeakMemoryBytes, wipe.CPUSeconds = usage.PeakMemoryBytes, usage.CPUSeconds/float64(len(joiners))
+	wipe.VotingCPUSeconds = min(wipe.VotingCPUSeconds, wipe.CPUSeconds)
 	s.printStep("Rejoined in %.2f s", wipe.Seconds)
 
 	var recordReads errgroup.Group

@@ -24,6 +24,9 @@ import (
 // ownerLookupTimeout bounds the read of the owner of a sender for which the keyring has several keys.
 const ownerLookupTimeout = 3 * time.Second
 
+// maxDerivedSample bounds the memory of a workload on a larger network.
+const maxDerivedSample = 1 << 23
+
 // networkClient is the part of *client.Client that a Run uses.
 type networkClient interface {
 	Network() *client.Network
@@ -148,10 +151,16 @@ type Account struct {
 
 // ListAccounts returns the open chains in ID order. It reads the genesis accounts
 // file if the network directory has one, which loads no chain on any node, and
-// otherwise asks the network.
+// otherwise asks the network. Of derived accounts, it returns the relays and an even sample of up to maxDerivedSample others.
 func (t *Target) ListAccounts(ctx context.Context) ([]Account, error) {
+	path := filepath.Join(t.path, netdir.AccountsFile)
+	if derivation, err := genesis.ReadDerivation(path); err != nil {
+		return nil, err
+	} else if derivation != nil {
+		return t.sampleAccounts(derivation, maxDerivedSample), nil
+	}
 	var accounts []Account
-	for account, err := range genesis.IterateFile(filepath.Join(t.path, netdir.AccountsFile)) {
+	for account, err := range genesis.IterateFile(path) {
 		if errors.Is(err, fs.ErrNotExist) {
 			return t.fetchAccounts(ctx)
 		} else if err != nil {
@@ -162,6 +171,23 @@ func (t *Target) ListAccounts(ctx context.Context) ([]Account, error) {
 		accounts = append(accounts, listed)
 	}
 	return accounts, nil
+}
+
+func (t *Target) sampleAccounts(derivation *genesis.Derivation, maxCount uint64) []Account {
+	sampleCount, indexes := min(derivation.Count, maxCount), slices.Clone(derivation.RelayIndexes)
+	for rank := range sampleCount {
+		indexes = append(indexes, rank*derivation.Count/sampleCount)
+	}
+	slices.Sort(indexes)
+	network, accounts := t.selectClient(0).Network(), make([]Account, 0, len(indexes))
+	for _, index := range slices.Compact(indexes) {
+		account := derivation.GetAccount(index)
+		accounts = append(accounts, Account{
+			ID: account.ID, Partition: network.PartitionOf(account.ID), Balance: account.Balance,
+			IsRelay: account.Kind == client.ChainRelay, HasKey: t.keyring.OwnerSeed != nil,
+		})
+	}
+	return accounts
 }
 
 func (t *Target) fetchAccounts(ctx context.Context) ([]Account, error) {

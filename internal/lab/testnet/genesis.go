@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -52,22 +53,47 @@ func (s *Spec) writeGenesis(directory string, nodes []Node) error {
 			committee.Members = append(committee.Members, protocol.Member{Name: node.Name, Key: node.Key})
 		}
 	}
-	accounts := s.generateAccounts(*secrets.OwnerSeed)
-	if s.PastLoad > 0 {
-		if err := loadgen.AssignPastTraffic(accounts, s.buildPastProfile(), protocol.NewTimestamp(time.Now().Add(s.PastLoadOffset))); err != nil {
-			return fmt.Errorf("past load: %w", err)
-		}
-	}
-	if err := versions.CommitAccounts(document, genesis.IterateSlice(accounts)); err != nil {
+	accounts, accountsFile, err := s.buildAccounts(&secrets)
+	if err != nil {
 		return err
+	}
+	if err := versions.CommitAccounts(document, accounts); err != nil {
+		return err
+	}
+	accountsMode := fs.FileMode(config.PublicFileMode)
+	if s.DerivesAccounts {
+		accountsMode = config.PrivateFileMode
 	}
 	document.Timestamp = protocol.NewTimestamp(time.Now())
 	document.LaunchDeadline = document.Timestamp.Add(s.LaunchWindow)
 	return errors.Join(
-		config.WriteFile(filepath.Join(directory, netdir.AccountsFile), genesis.EncodeAccounts(accounts), config.PublicFileMode),
+		config.WriteFile(filepath.Join(directory, netdir.AccountsFile), accountsFile, accountsMode),
 		netdir.WriteSecrets(directory, secrets),
 		netdir.WriteGenesis(filepath.Join(directory, netdir.GenesisFile), document),
 	)
+}
+
+// buildAccounts returns the accounts and the contents of their file. It sets secrets.OwnerKeyCount.
+func (s *Spec) buildAccounts(secrets *netdir.Secrets) (genesis.Accounts, []byte, error) {
+	getPastEnd := func() protocol.Timestamp { return protocol.NewTimestamp(time.Now().Add(s.PastLoadOffset)) }
+	if s.DerivesAccounts {
+		derivation := &genesis.Derivation{OwnerSeed: *secrets.OwnerSeed, Count: uint64(s.Chains), Balance: s.InitialBalance}
+		for _, relay := range slices.Sorted(slices.Values(s.RelayChains)) {
+			derivation.RelayIndexes = append(derivation.RelayIndexes, uint64(relay))
+		}
+		if end := getPastEnd(); s.PastLoad > 0 {
+			derivation.Past = genesis.Traffic{SentCount: uint64(s.PastRate * s.PastLoad.Seconds()), Start: end.Add(-s.PastLoad), End: end}
+		}
+		secrets.OwnerKeyCount = derivation.CountOwnerKeys()
+		return derivation.IterateAccounts(), derivation.EncodeFile(), nil
+	}
+	accounts := s.generateAccounts(*secrets.OwnerSeed)
+	if s.PastLoad > 0 {
+		if err := loadgen.AssignPastTraffic(accounts, s.buildPastProfile(), getPastEnd()); err != nil {
+			return nil, nil, fmt.Errorf("past load: %w", err)
+		}
+	}
+	return genesis.IterateSlice(accounts), genesis.EncodeAccounts(accounts), nil
 }
 
 // GetProtocolVersion returns the protocol version of the network's genesis.

@@ -36,6 +36,9 @@ type Spec struct {
 	Chains         int
 	InitialBalance protocol.Amount
 	RelayChains    []protocol.ChainID
+	// DerivesAccounts gives the chains pseudorandom 64-bit IDs, and the accounts file only what derives them.
+	// RelayChains then has indexes in ID order.
+	DerivesAccounts bool
 	// StateBytes is the total size of the records, spread unevenly over the chains.
 	StateBytes config.ByteSize
 	// HugeChainBytes is the size of the additional records of chain HugeChain.
@@ -136,6 +139,13 @@ func (s *Spec) Validate() error {
 	case s.RecoveryDelay != 0 && (s.RecoveryDelay < time.Millisecond || s.GetProtocolVersion() < protocol.Version4):
 		return fmt.Errorf("recovery delay is %s in protocol version %d, expected at least 1ms and version %d",
 			s.RecoveryDelay, s.GetProtocolVersion(), protocol.Version4)
+	case s.DerivesAccounts && (s.StateBytes > 0 || s.HugeChainBytes > 0):
+		return fmt.Errorf("derived accounts have no records, but state bytes is %s and huge chain bytes is %s: set both to 0", s.StateBytes, s.HugeChainBytes)
+	case s.DerivesAccounts && (s.Chains > genesis.MaxDerivedAccounts || len(s.RelayChains) > genesis.MaxDerivedRelays):
+		return fmt.Errorf("derived accounts have %d chains and %d relays, expected at most %d and %d",
+			s.Chains, len(s.RelayChains), genesis.MaxDerivedAccounts, genesis.MaxDerivedRelays)
+	case s.DerivesAccounts && s.GetProtocolVersion() < protocol.Version4:
+		return fmt.Errorf("derived accounts need protocol version %d, but it is %d", protocol.Version4, s.GetProtocolVersion())
 	case s.LaunchWindow <= 0:
 		return errors.New("launch window must be positive")
 	}

@@ -56,6 +56,7 @@ func IterateSlice(accounts []Account) Accounts {
 // IterateFile returns the accounts in the file at path. Each iteration reads the
 // file again, in constant memory.
 func IterateFile(path string) Accounts {
+	owners := new(ownerCache)
 	return func(yield func(Account, error) bool) {
 		file, err := os.Open(path)
 		if err != nil {
@@ -63,23 +64,30 @@ func IterateFile(path string) Accounts {
 			return
 		}
 		defer file.Close()
-		if err := readAccounts(bufio.NewReader(file), yield); err != nil {
+		if err := readAccounts(bufio.NewReader(file), owners, yield); err != nil {
 			yield(Account{}, fmt.Errorf("read genesis accounts from %s: %w", path, err))
 		}
 	}
 }
 
-func readAccounts(source io.Reader, yield func(Account, error) bool) error {
+func readAccounts(source io.Reader, owners *ownerCache, yield func(Account, error) bool) error {
 	var header [len(fileHeader)]byte
 	if _, err := io.ReadFull(source, header[:]); err != nil {
 		return fmt.Errorf("file header: %w", err)
+	}
+	if string(header[:]) == derivedFileHeader {
+		derivation, err := readDerivation(source)
+		if err == nil {
+			derivation.yieldAccounts(owners, yield)
+		}
+		return err
 	}
 	var encoded [accountBytes + trafficBytes]byte
 	encodedBytes := len(encoded)
 	if string(header[:]) == fileHeader {
 		encodedBytes = accountBytes
 	} else if string(header[:]) != agedFileHeader {
-		return fmt.Errorf("unknown format: expected the header %q or %q", fileHeader, agedFileHeader)
+		return fmt.Errorf("unknown format: expected the header %q, %q or %q", fileHeader, agedFileHeader, derivedFileHeader)
 	}
 	for {
 		if _, err := io.ReadFull(source, encoded[:encodedBytes]); errors.Is(err, io.EOF) {

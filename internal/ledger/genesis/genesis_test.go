@@ -104,8 +104,12 @@ func FuzzReadAccounts(f *testing.F) {
 	f.Add(EncodeAccounts(newAccounts(2)))
 	f.Add(EncodeAccounts(newAgedAccounts(3, 1, 1)))
 	f.Fuzz(func(t *testing.T, data []byte) {
+		if bytes.HasPrefix(data, []byte(derivedFileHeader)) {
+			_, _ = readDerivation(bytes.NewReader(data[len(derivedFileHeader):])) // It can define too many accounts to list.
+			return
+		}
 		var accounts []Account
-		err := readAccounts(bytes.NewReader(data), func(account Account, _ error) bool {
+		err := readAccounts(bytes.NewReader(data), new(ownerCache), func(account Account, _ error) bool {
 			accounts = append(accounts, account)
 			return true
 		})

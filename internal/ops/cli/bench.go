@@ -91,7 +91,8 @@ func (result *rejoinResult) writeFigures(output io.Writer) {
 			fmt.Fprintf(output, "  plain copy\t%.2f s; the rejoin took %.2f times as long\n", wipe.PlainWriteSeconds, wipe.Seconds/wipe.PlainWriteSeconds)
 		}
 		if wipe.PeakMemoryBytes > 0 {
-			fmt.Fprintf(output, "  peak memory\t%.0f MB\n  CPU time\t%.2f s\n", float64(wipe.PeakMemoryBytes)/1e6, wipe.CPUSeconds)
+			fmt.Fprintf(output, "  peak memory\t%.0f MB\n  CPU time\t%.2f s: about %.2f s to restore, and %.2f s in ready partitions\n",
+				float64(wipe.PeakMemoryBytes)/1e6, wipe.CPUSeconds, wipe.CPUSeconds-wipe.VotingCPUSeconds, wipe.VotingCPUSeconds)
 		}
 		for _, stages := range wipe.Stages {
 			fmt.Fprintf(output, "  partition %d\tfence %.2f, download %.2f, open %.2f, replay %.2f (%d batches), ready %.2f s\n", stages.Partition,

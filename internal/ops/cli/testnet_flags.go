@@ -21,6 +21,8 @@ func addSpecFlags(command *cobra.Command, spec testnet.Spec) (buildSpec func() (
 	flags.SortFlags = false
 	flags.IntVar(&spec.Validators, "validators", spec.Validators, "number of validators")
 	flags.IntVar(&spec.Chains, "chains", spec.Chains, "number of chains, numbered from 0")
+	flags.BoolVar(&spec.DerivesAccounts, "derived-accounts", false,
+		"give the chains random 64-bit IDs and no records, and derive them from the seed on each node; --relay-chains then counts in ID order")
 	flags.Var((*decimalValue)(&spec.InitialBalance), "initial-balance", "balance of each chain, in the currency's smallest unit")
 	flags.IntVar(&spec.Partitions, "partitions", spec.Partitions,
 		"number of partitions (0: one per node of a validator, at least 2)")
@@ -69,6 +71,9 @@ func addSpecFlags(command *cobra.Command, spec testnet.Spec) (buildSpec func() (
 	return func() (result testnet.Spec, err error) {
 		if !flags.Changed("seed") {
 			spec.Seed = rand.Uint64()
+		}
+		if spec.DerivesAccounts && !flags.Changed("state-bytes") {
+			spec.StateBytes = 0
 		}
 		if flags.Changed("relay-chains") {
 			spec.RelayChains = nil

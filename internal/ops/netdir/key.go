@@ -2,10 +2,7 @@ package netdir
 
 import (
 	"bytes"
-	"crypto/hmac"
 	"crypto/rand"
-	"crypto/sha256"
-	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -43,9 +40,7 @@ func (k PrivateKey) NewSigner() protocol.Signer {
 
 // DeriveKey returns the key with the given index in the family that purpose names.
 func (k PrivateKey) DeriveKey(purpose string, index uint64) PrivateKey {
-	mac := hmac.New(sha256.New, k[:])
-	mac.Write(binary.BigEndian.AppendUint64([]byte(purpose), index))
-	return PrivateKey(mac.Sum(nil))
+	return protocol.DeriveSeed(k, purpose, index)
 }
 
 // String hides the key from logs and error messages.

@@ -21,6 +21,7 @@ var ErrKeyNotFound = errors.New("key is not in the keyring")
 // Secrets is the content of keyring.toml. Every field is optional.
 type Secrets struct {
 	OwnerSeed      *PrivateKey  `toml:"owner_seed,omitempty" comment:"Test networks: derives the owner key of each chain that owner-keys.csv does not list."`
+	OwnerKeyCount  uint64       `toml:"owner_key_count,omitempty" comment:"Test networks with derived accounts: the number of keys that owner_seed derives, which the chains share."`
 	RegistrarKey   *PrivateKey  `toml:"registrar_key,omitempty" comment:"Signs the opening of chains."`
 	ControllerKey  *PrivateKey  `toml:"controller_key,omitempty" comment:"Signs freezes, recoveries and closures of chains."`
 	GovernanceKeys []PrivateKey `toml:"governance_keys,omitempty" comment:"Sign committee changes and lost-disk statements."`
@@ -61,7 +62,7 @@ func OpenKeyring(directory string) (*Keyring, error) {
 
 // DeriveOwnerKey returns the key that a test network's seed assigns to chain.
 func DeriveOwnerKey(seed PrivateKey, chain protocol.ChainID) PrivateKey {
-	return seed.DeriveKey("owner", uint64(chain))
+	return protocol.DeriveOwnerSeed(seed, chain, 0)
 }
 
 // FindOwnerKey returns the newest key of chain.
@@ -81,7 +82,7 @@ func (k *Keyring) ListOwnerKeys(chain protocol.ChainID) []PrivateKey {
 	k.mutex.RUnlock()
 	slices.Reverse(keys)
 	if k.OwnerSeed != nil {
-		keys = append(keys, DeriveOwnerKey(*k.OwnerSeed, chain))
+		keys = append(keys, protocol.DeriveOwnerSeed(*k.OwnerSeed, chain, k.OwnerKeyCount))
 	}
 	return keys
 }
