@@ -3,7 +3,6 @@ package replica
 // The tests of this file are expected to fail: each passes while its bug shows, and names its journal entry.
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -137,58 +136,4 @@ func TestKnownBugArchiveMisledWithABackdatedPaymentStaysStopped(t *testing.T) {
 	require.Nil(t, archive.Status().ForkHeight, "the bug is fixed: require that the archive returns to the real history")
 	require.ErrorContains(t, archive.checkFork(), "if retired keys have backdated that batch, replace the disk")
 	require.False(t, archive.Status().Serving)
-}
-
-// slowCertificateLoop delays the work that node offloads while a certificate is not yet in its log.
-// Each certificate above delayedHeight takes the next of delays, until none is left.
-type slowCertificateLoop struct {
-	eventloop.Loop
-	node          *testNode
-	delays        []time.Duration
-	delayedHeight protocol.BatchHeight
-}
-
-func (l *slowCertificateLoop) Offload(work, done func()) {
-	height := l.node.log.NextHeight() - 1
-	if len(l.delays) == 0 || height <= max(l.node.log.DurableHeight(), l.delayedHeight) {
-		l.Loop.Offload(work, done)
-		return
-	}
-	l.Schedule(l.delays[0], func() { l.Loop.Offload(work, done) })
-	l.delays, l.delayedHeight = l.delays[1:], height
-}
-
-// See journal/bugs/stalled-leader-keeps-its-term.md.
-func TestKnownBugLeaderWithStalledCertificateWritesKeepsItsTermForSeconds(t *testing.T) {
-	c := launchCluster(t, nil, withLeaderTerm(time.Hour))
-	observer := c.nodes[0].machine
-	findLeader := func() *testNode {
-		return c.nodes[slices.IndexFunc(c.nodes, func(n *testNode) bool { return n.self == observer.Leader() })]
-	}
-	// runTerm submits transfers until the leader, whose next certificate writes take writeDelays, has changed.
-	runTerm := func(writeDelays ...time.Duration) time.Duration {
-		leader, startTime := findLeader(), c.Now()
-		leader.gate.Loop = &slowCertificateLoop{
-			Loop: leader.gate.Loop, node: leader, delays: writeDelays, delayedHeight: observer.HighestCertificate().Header.Height,
-		}
-		for findLeader() == leader {
-			require.Less(t, c.Now().Sub(startTime), time.Minute, "the term has not ended")
-			parent := observer.HighestCertificate()
-			leader.startOperations(c.newTransfer(0, 1, 0))
-			c.waitUntil("a batch or a new leader", func() bool {
-				return observer.HighestCertificate().Header.Height > parent.Header.Height || findLeader() != leader
-			})
-		}
-		return c.Now().Sub(startTime)
-	}
-	c.RunFor(3 * time.Second)
-	runTerm(400 * time.Millisecond) // This write triples the round timeout that the successor gets.
-	firstHeight := observer.HighestCertificate().Header.Height
-
-	termDuration := runTerm(time.Second, 1400*time.Millisecond, 3*time.Second)
-
-	batchCount := observer.HighestCertificate().Header.Height - firstHeight
-	t.Logf("the term took %s for %d batches", termDuration, batchCount)
-	require.Greater(t, termDuration, 3500*time.Millisecond, "the bug is fixed: expect a handover after the first write")
-	require.LessOrEqual(t, batchCount, protocol.BatchHeight(3))
 }

@@ -85,7 +85,7 @@ func (r *Replica) recoverLog() error {
 		Nonce: nonce, Timing: r.options.Consensus, Proposals: r.options.Proposals,
 		GetRoundTrip: config.GetRoundTrip, ListHostedTips: config.ListHostedTips, ObserveVotes: config.Observer != nil,
 		GetSpareCores: config.GetSpareCores,
-		SupportsSignatureLists: func(member protocol.PublicKey) bool {
+		HasCurrentWireVersion: func(member protocol.PublicKey) bool {
 			return config.GetWireVersion != nil && config.GetWireVersion(member) >= peer.WireVersion4
 		},
 	}, consensus.Recovered{

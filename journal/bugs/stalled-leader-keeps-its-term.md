@@ -1,4 +1,4 @@
-# A leader with stalled certificate writes keeps its term for seconds (open)
+# A leader with stalled certificate writes kept its term for seconds
 
 - **Found by** the trial at 70,000 payments/s [on 40 machines](../version-4-on-40-machines.md#what-stands-in-the-way). One partition certified three batches in 6 s, and the leader's certificate writes took 4.3 s in all (measured).
 - **Wrong guess.** I first wrote that nobody deposed that leader, because every sample of the timeline shows round 0. That field is the round of the *next* height. The leader had applied
@@ -9,16 +9,15 @@
   3. It judges a batch when it applies it, and resigns in its next proposal. Both wait for the stalled write. So would its own timeout, which must be durable.
 
   The report has no round timeouts, so I do not know what had raised it on the 40 machines.
-- **Test, expected to fail.** `TestKnownBugLeaderWithStalledCertificateWritesKeepsItsTermForSeconds` has four members, and certificate writes of 1, 1.4 and 3 s.
+- **Fix.** A leader that has not applied the parent batch for 150 ms sends a stall notice, which is unsigned and so needs no write. Its voters then use the
+  configured round timeout instead of the raised one. They count from their own start of the round, so a stall of every disk ends no round.
 
-  | Measured in virtual time | Term | Batches | Ended by |
-  |---|---|---|---|
-  | After a predecessor's write of 0.4 s, as in the test | 4.5 s | 3 | A round change |
-  | Without that write, so with a round timeout of 0.5 s | 0.63 s | 1 | A round change |
-  | As in the test, with the trial fix | 1.35 s | 2 | A handover |
+  | Four members, certificate writes of 1, 1.4 and 3 s after one of 0.4 s; measured in virtual time | Term | Ended by |
+  |---|---|---|
+  | Before | 4.5 s | A round change |
+  | A leader also judges its first two batches if they take over 500 ms (not committed) | 1.35 s | A handover, which waits for the write |
+  | Stall notice, and voters wait 250 ms (not committed) | 0.35 s | A round change |
+  | **Stall notice, and voters wait 500 ms** | 0.6 s | A round change |
 
-- **Trial fix, not committed.** In `leaderSpeed.recordOwnBatch`, the first two batches are exempt only if they take under 500 ms, the configured round timeout. It fails
-  `TestLeaderIsSlowOnlyInComparisonWithItsPredecessor`, and I ran no simulator test with it. It needs a review, because under overload the first batch of every term may be that slow.
-  A threshold of ten times the expected duration did nothing in a variant of the test, probably because the preceding slow batches had raised that average.
-- **Better, by reasoning.** Count only the duration of the leader's own log writes against the exemption, since the work of a leader change does not explain a slow disk.
-  A single write of over 1.5 s would still cost one round timeout.
+  With 250 ms, a test whose leader has random delays of up to 200 ms per write lost that leader. A noisy disk would do the same, and each round change suspends split checks for 3 s.
+- **Tests.** `TestLeaderWithAStalledCertificateWriteLosesItsTermAfterTheShortestRoundTimeout` and `TestStallOfEveryDiskEndsNoRound`.

@@ -103,8 +103,8 @@ func (c *stubCommittee) newMachines(partition protocol.PartitionID, now time.Tim
 		config := consensus.Config{
 			Partition: partition, Signer: signer, Verifier: c.verifier, LaunchDeadline: c.genesis.LaunchDeadline,
 			Timing: consensus.DefaultTiming(), Proposals: consensus.DefaultProposalOptions(),
-			ListArchives:           func() []protocol.PublicKey { return nil },
-			SupportsSignatureLists: func(protocol.PublicKey) bool { return true },
+			ListArchives:          func() []protocol.PublicKey { return nil },
+			HasCurrentWireVersion: func(protocol.PublicKey) bool { return true },
 		}
 		_, _ = rand.Read(config.Nonce[:]) // crypto/rand.Read never returns an error.
 		machine, err := consensus.New(config, consensus.Recovered{Tip: c.genesis.Certificate(partition), Empty: true}, now)

@@ -33,8 +33,8 @@ type Config struct {
 	GetRoundTrip func(member protocol.PublicKey) time.Duration
 	// GetSpareCores, if set, returns the positive number of cores that the node leaves idle. Otherwise that is 1.
 	GetSpareCores func() float64
-	// SupportsSignatureLists, if set, reports whether the node of a member knows that message.
-	SupportsSignatureLists func(member protocol.PublicKey) bool
+	// HasCurrentWireVersion, if set, reports whether the node of a member knows signature lists and stall notices.
+	HasCurrentWireVersion func(member protocol.PublicKey) bool
 	// ListHostedTips, if set, returns the latest applied header of each partition that the node hosts, in a new slice.
 	ListHostedTips func() []*protocol.Header
 	// ObserveVotes makes the Machine fill Output.ObservedVotes.

@@ -59,6 +59,8 @@ type roundState struct {
 	vote *voteMessage
 	// isResendDue makes the next CastVote repeat vote.
 	isResendDue bool
+	// isLeaderStalled reports that the leader has sent a stall notice, and no heartbeat since.
+	isLeaderStalled bool
 }
 
 // hashedCertificate is a verified certificate and its header hash.
@@ -203,6 +205,7 @@ func (m *Machine) applyRules() {
 	}
 	m.tree.checkForwarderTimeout()
 	m.voteTree.sendBundleIfDue()
+	m.announceStall()
 	m.retransmitMessages()
 	m.reports.updateReports()
 }

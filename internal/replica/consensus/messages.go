@@ -330,6 +330,8 @@ const (
 	purposeTimeoutRequest
 	// purposeNoLock answers purposeTimeoutRequest, whose position it repeats. The sender is not intact and holds no lock there.
 	purposeNoLock
+	// purposeStalled: the leader of round 0 has not applied the parent batch yet. It needs Config.HasCurrentWireVersion.
+	purposeStalled
 )
 
 // positionMessage states its sender's position without proof.
@@ -349,7 +351,7 @@ func (p *positionMessage) AppendTo(buffer []byte) []byte {
 func (p *positionMessage) Decode(reader *codec.Reader) {
 	p.position = readPosition(reader)
 	p.purpose = positionPurpose(reader.ReadUint8())
-	if p.purpose > purposeNoLock {
+	if p.purpose > purposeStalled {
 		reader.Failf("unknown position purpose %d", p.purpose)
 	}
 	p.awaitsBatch = reader.ReadBool()

@@ -131,7 +131,10 @@ func (m *Machine) handlePosition(from protocol.PublicKey, message *positionMessa
 	}
 	fromLeader := member == m.leader
 	switch {
+	case message.purpose == purposeStalled && fromLeader:
+		m.round.isLeaderStalled = m.position.Round == 0
 	case message.purpose == purposeHeartbeat && fromLeader:
+		m.round.isLeaderStalled = false
 		m.activity.markReachable(member)
 		m.recordHeartbeat()
 	case message.purpose == purposeProposalNotice && fromLeader && m.proposalHash == protocol.Hash{} && !m.timeouts.timedOut:

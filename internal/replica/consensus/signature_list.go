@@ -28,7 +28,7 @@ type SignatureList struct {
 	Checks []protocol.SignatureCheck
 }
 
-// signatureListMessage needs a recipient for which Config.SupportsSignatureLists holds.
+// signatureListMessage needs a recipient for which Config.HasCurrentWireVersion holds.
 type signatureListMessage struct {
 	height protocol.BatchHeight
 	// splitsChecks predicts that field of the header.
@@ -149,7 +149,7 @@ func (s *signatureLists) computeListDigest(message *signatureListMessage) protoc
 }
 
 func (s *signatureLists) lacksSupport(member protocol.MemberIndex) bool {
-	return s.config.SupportsSignatureLists == nil || !s.config.SupportsSignatureLists(s.committee.keys[member])
+	return s.lacksCurrentWireVersion(s.committee.keys[member])
 }
 
 // handleList does not wait until the node has applied the parent batch. A node that lags further, or

@@ -26,7 +26,7 @@ func sendSignatureList(t *testing.T, memberCount int, isSupported func(*node) bo
 	supportedKeys := map[protocol.PublicKey]bool{}
 	for _, n := range c.nodes {
 		supportedKeys[n.machine.key] = isSupported(n)
-		n.machine.config.SupportsSignatureLists = func(key protocol.PublicKey) bool { return supportedKeys[key] }
+		n.machine.config.HasCurrentWireVersion = func(key protocol.PublicKey) bool { return supportedKeys[key] }
 	}
 	require.True(t, c.runUntil(time.Minute, func() bool {
 		leader := c.findLeader()

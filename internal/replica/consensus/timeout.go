@@ -53,6 +53,8 @@ func (m *Machine) findTimeoutReason() string {
 		return "invalid proposal: " + m.round.proposalErr.Error()
 	case m.activity.isUnreachable(m.leader):
 		return "leader is unreachable"
+	case m.hasLeaderStalled():
+		return "leader has not applied the parent batch"
 	case m.isSplitStalled():
 		return "too few votes from one half of the committee"
 	case m.reports.isLeaderSuspected():
