@@ -43,6 +43,14 @@ type Executor interface {
 	Close()
 }
 
+// ConvertibleExecutor is an Executor that applies no batch after the one with Header.Converts. Engine.Open then returns its successor.
+type ConvertibleExecutor interface {
+	Executor
+	// CompleteSavepoint reports whether that batch is a durable savepoint with every chain, which the conversion needs.
+	// If the savepoint lacks chains that have been repaired since, it starts to save it again.
+	CompleteSavepoint() bool
+}
+
 // BatchExecutor builds, verifies and applies the batch at NextHeight. Only Commit changes what readers see.
 // Build and the Execute methods run outside the loop, while no other call is in progress.
 // They return an error for an epoch or a Body of a version that they do not implement.

@@ -14,8 +14,7 @@ func (l *Ledger) AppendOldestUncovered(ids []protocol.ChainID, maxCount int, bef
 	return ids
 }
 
-// AddSavepoint makes the batch that Commit has just applied a savepoint. It must not be one
-// already, and the votes of its certificate must be verified.
+// AddSavepoint makes the batch that Commit has just applied a savepoint. The votes of its certificate must be verified.
 func (l *Ledger) AddSavepoint() {
 	l.saver.queueSavepoint(l.committed.certificate, l.committed.manifest)
 	l.saver.startSave()

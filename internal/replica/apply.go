@@ -93,7 +93,7 @@ func (r *Replica) finishApply(batch *engine.Batch, executed *candidate, err erro
 }
 
 func (r *Replica) hasUnappliedBatches() bool {
-	return r.ledger != nil && !r.log.IsResetting() && r.ledger.NextHeight() <= r.log.DurableHeight()
+	return r.ledger != nil && !r.log.IsResetting() && r.ledger.NextHeight() <= r.log.DurableHeight() && r.findUnconvertedLedger() == nil
 }
 
 func (r *Replica) scheduleApply(delay time.Duration) {
@@ -178,6 +178,7 @@ func (r *Replica) commitBatch(batch *engine.Batch, executed *candidate) error {
 	r.delivery.HandleBatch(batch)
 	r.recordDeliveryProgress()
 	r.resolveCheckpointRequests()
+	r.drain.announceCertificate(batch.Certificate)
 	r.notifySubscribers(batch)
 	r.traffic.recordBatch(batch.Body, r.config.Loop.Now())
 	r.timing.FinishBatch(batch.Certificate, len(executed.execution.Authorizations()))
@@ -190,6 +191,11 @@ func (r *Replica) commitBatch(batch *engine.Batch, executed *candidate) error {
 func (r *Replica) advanceMachine(certificate *protocol.Certificate) {
 	follower, now := &r.follower, r.config.Loop.Now()
 	follower.applied = certificate
+	unconverted := r.findUnconvertedLedger()
+	if unconverted != nil {
+		r.machine.SetReady(now, false)
+		(&conversion{replica: r, ledger: unconverted, startTime: now}).schedulePoll()
+	}
 	if certificate.Header.Height < follower.machineTip.Header.Height {
 		return
 	}
@@ -198,6 +204,6 @@ func (r *Replica) advanceMachine(certificate *protocol.Certificate) {
 		r.machine.Advance(now, certificate)
 		r.candidates.clear()
 	}
-	r.machine.SetReady(now, true)
+	r.machine.SetReady(now, unconverted == nil)
 	r.startDelivery()
 }

@@ -57,6 +57,8 @@ func (r *Replica) dispatchMessage(from protocol.PublicKey, lane peer.Lane, paylo
 		r.refiller.handleResponse(peerSource{r, from}, content.last, content.batches)
 	case *committeeNotice:
 		r.handleCommitteeNotice(from, content)
+	case *protocol.Certificate:
+		r.drain.handleNotice(from, content)
 	case *archivedNotice:
 		r.handleArchivedNotice(from, content)
 	}

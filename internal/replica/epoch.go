@@ -131,10 +131,9 @@ func (r *Replica) handleEpochResponse(from protocol.PublicKey, response *epochRe
 }
 
 func (r *Replica) checkProtocolVersion(epoch protocol.Epoch) error {
-	maxVersion := r.config.Verifier.GetTrustRoot().GetMaxVersion()
-	if record, known := r.config.Verifier.FindEpoch(epoch); known && record.ProtocolVersion > maxVersion {
+	if record, known := r.config.Verifier.FindEpoch(epoch); known && record.ProtocolVersion > protocol.Version4 {
 		return fmt.Errorf("epoch %d activates protocol version %d, but this build supports only %d: upgrade cairn and restart",
-			epoch, record.ProtocolVersion, maxVersion)
+			epoch, record.ProtocolVersion, protocol.Version4)
 	}
 	return nil
 }

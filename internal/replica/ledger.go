@@ -66,6 +66,12 @@ func (r *Replica) handleLedgerError(failed engine.Executor, cause error) {
 
 // closeLedger ends every request that waits for the ledger.
 func (r *Replica) closeLedger(cause error) {
+	r.mempool.Close(cause)
+	r.releaseLedger(cause)
+}
+
+// releaseLedger is closeLedger without the mempool, which the caller must open or close within the same task.
+func (r *Replica) releaseLedger(cause error) {
 	if r.stage != stageStopped {
 		r.enterStage(stageClosed)
 	}
@@ -85,7 +91,6 @@ func (r *Replica) closeLedger(cause error) {
 	clear(r.follower.decoded)
 	r.candidates.clear()
 	r.requests.validations, r.follower.isExecuting, r.proposal.isBuilding = nil, false, false
-	r.mempool.Close(cause)
 	r.failCheckpointRequests(cause)
 	r.publishStatus()
 }

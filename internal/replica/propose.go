@@ -82,7 +82,7 @@ func (r *Replica) isProposalOpen() bool {
 // hasUrgentWork reports whether a client or a member waits for the next batch.
 func (r *Replica) hasUrgentWork() bool {
 	return r.mempool.CountVerified() > 0 || r.delivery.HasMessages() || r.machine.IsBatchAwaited() || r.hasRequestedCheckpoints() ||
-		r.config.Verifier.LatestEpoch().Epoch > r.follower.applied.Header.Epoch
+		r.config.Verifier.LatestEpoch().Epoch > r.follower.applied.Header.Epoch || r.drain.findDrainingEpoch(&r.follower.applied.Header) != nil
 }
 
 // hasDeferrableWork reports whether acks or checkpoints are due.
@@ -165,6 +165,7 @@ func (r *Replica) selectInput(epoch *protocol.EpochRecord, round protocol.Round,
 		Skip:           skipChain,
 	}
 	input.Operations = slices.DeleteFunc(input.Operations, func(request engine.Request) bool { return changesOtherEpoch(request.Operation, epoch.Epoch) })
+	r.drain.appendEnd(&input, parent)
 	input.EpochChange = r.config.Verifier.FindEpochChange(epoch.Epoch)
 	return input
 }

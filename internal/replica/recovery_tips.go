@@ -34,7 +34,7 @@ type siblingTip struct {
 
 // isRequired returns recovery.Evidence.ChecksCut.
 func (e *tipExchange) isRequired() bool {
-	return len(e.siblings) > 1 && e.machine.HighestCertificate().Header.ProtocolVersion >= protocol.Version4
+	return len(e.siblings) > 1 && e.machine.HighestCertificate().Header.NextVersion() >= protocol.Version4
 }
 
 func (e *tipExchange) isWaiting() bool { return !e.hasCheckedCut && !e.machine.IsPartitionRunning() }

@@ -57,6 +57,7 @@ type Replica struct {
 	space       spaceState
 	recovery    *recoveryMonitor
 	recordCheck recordCheck
+	drain       drainMonitor
 	traffic     Traffic
 	subscribers []*subscriber
 	// savedEpoch is the latest epoch whose change is durable in the store.
@@ -88,6 +89,7 @@ func New(config Config) (*Replica, error) {
 		savedEpoch: config.Verifier.LatestEpoch().Epoch, gate: gate, timing: timing.NewRecorder(gate.Now),
 	}
 	r.options = &r.config.Options
+	r.drain.config = &r.config
 	r.startup.storeLoop.Loop = config.Loop
 	r.policy = r.newPolicy()
 	r.recovery = newRecoveryMonitor(&r.config, func() []*protocol.Certificate {
@@ -151,6 +153,10 @@ func (r *Replica) runMaintenance() {
 		r.refuseBlockedCheckpointRequests()
 		r.forwardCheckpointRequests()
 		r.checkCheckpointAge()
+		r.drain.announceCertificate(r.follower.applied)
+		if dueTime, isDue := r.drain.findDueTime(&r.follower.applied.Header); isDue {
+			r.suspectLeaderOfDelay(dueTime)
+		}
 	}
 	r.trackStoppedChains()
 	r.pruneStorage()

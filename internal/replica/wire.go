@@ -38,6 +38,7 @@ const (
 	kindPassedAnswer
 	kindStateAnswer
 	kindTipNotice
+	kindDrainNotice
 )
 
 type message interface {
@@ -79,6 +80,8 @@ func decodeMessage(payload []byte) (message, error) {
 		content = &archivedNotice{}
 	case kindCommitteeNotice:
 		content = &committeeNotice{}
+	case kindDrainNotice:
+		content = &protocol.Certificate{}
 	case kindRangeRequest:
 		content = &rangeRequest{}
 	case kindRangeResponse:

@@ -169,7 +169,7 @@ func (p *PartitionStore) addChainSave(change *storeChange, save *ChainSave) {
 	}
 }
 
-// SaveSavepoint stores savepoint, which must be above every other, with the
+// SaveSavepoint stores savepoint, which must be above every other or replace the latest, with the
 // difference between the previous one's manifest and its own. It is visible on
 // return and durable after Sync.
 func (p *PartitionStore) SaveSavepoint(savepoint *Savepoint, added []merkle.Page, removed []merkle.Ref) error {
@@ -185,7 +185,8 @@ func (p *PartitionStore) SaveSavepoint(savepoint *Savepoint, added []merkle.Page
 	}
 	p.writeMutex.Lock()
 	defer p.writeMutex.Unlock()
-	p.savepoints.Store(new(append(slices.Clip(p.ListSavepoints()), savepoint)))
+	earlier := slices.DeleteFunc(slices.Clone(p.ListSavepoints()), func(other *Savepoint) bool { return other.Height() == savepoint.Height() })
+	p.savepoints.Store(new(append(earlier, savepoint)))
 	return nil
 }
 

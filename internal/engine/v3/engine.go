@@ -48,10 +48,11 @@ type Config struct {
 	Store           *storage.PartitionStore
 	ReadBatch       func(protocol.BatchHeight) (*engine.Batch, error)
 	Sender          peer.Sender
-	Budget          *statesync.Budget
-	Logger          *slog.Logger
-	Rand            *rand.Rand
-	Options         *Options
+	// StateSync must use StoreLoop and Store.
+	StateSync *statesync.Service
+	Logger    *slog.Logger
+	Rand      *rand.Rand
+	Options   *Options
 }
 
 // Engine implements engine.Engine.
@@ -67,12 +68,8 @@ type Engine struct {
 
 // New returns an Engine that serves the savepoints of config.Store.
 func New(config Config) *Engine {
-	e := &Engine{config: config}
+	e := &Engine{Service: config.StateSync, config: config}
 	e.registry = sources.NewRegistry(config.Verifier, config.Self, e.sendStreamMessage)
-	e.Service = statesync.New(statesync.Config{
-		Partition: config.Partition, Verifier: config.Verifier, Loop: config.StoreLoop, Store: config.Store,
-		Sender: config.Sender, Budget: config.Budget, Logger: config.Logger, Rand: config.Rand, Options: config.Options.StateSync,
-	})
 	return e
 }
 

@@ -56,11 +56,11 @@ func (x *Executor) Build(input engine.BuildInput, header *protocol.Header) (engi
 		return nil, fmt.Errorf("epoch %d has protocol version %d, expected at most %d", input.Epoch.Epoch, version, protocol.Version3)
 	}
 	selected := input.Selection.(selection)
-	built, err := x.Ledger.Build(ledger.Input{
+	built, err := x.buildBatch(ledger.Input{
 		Timestamp: input.Timestamp, Epoch: input.Epoch, EpochChange: input.EpochChange,
 		Operations: input.Operations, Messages: selected.Messages, Acks: selected.Acks,
 		Checkpoints: input.Checkpoints, MaxCheckpoints: input.MaxCheckpoints, Skip: input.Skip,
-	})
+	}, header)
 	if err != nil {
 		return nil, err
 	}
@@ -88,17 +88,17 @@ func (x *Executor) ExecuteProposal(header *protocol.Header, offered engine.Body,
 
 // Execute implements engine.BatchExecutor.
 func (x *Executor) Execute(header *protocol.Header, offered engine.Body) (engine.Execution, error) {
-	return executeBody(header, offered, x.Ledger.Execute)
+	return x.executeBody(header, offered, x.Ledger.Execute)
 }
 
 // ExecuteCertified implements engine.BatchExecutor.
 func (x *Executor) ExecuteCertified(header *protocol.Header, offered engine.Body) (engine.Execution, error) {
-	return executeBody(header, offered, x.Ledger.ExecuteCertified)
+	return x.executeBody(header, offered, x.Ledger.ExecuteCertified)
 }
 
 type executeFunc func(*protocol.Header, *protocol.Body, *protocol.Summary) (*ledger.Execution, error)
 
-func executeBody(header *protocol.Header, offered engine.Body, execute executeFunc) (engine.Execution, error) {
+func (x *Executor) executeBody(header *protocol.Header, offered engine.Body, execute executeFunc) (engine.Execution, error) {
 	own, err := checkBody(header, offered)
 	if err != nil {
 		return nil, err
@@ -107,7 +107,11 @@ func executeBody(header *protocol.Header, offered engine.Body, execute executeFu
 	if err != nil {
 		return nil, err
 	}
-	return &execution{result, own}, nil
+	executed := &execution{result, own}
+	if err := x.checkDrain(header, executed); err != nil {
+		return nil, err
+	}
+	return executed, nil
 }
 
 // ListExcluded implements engine.BatchExecutor.

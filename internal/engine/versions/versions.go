@@ -49,10 +49,9 @@ type Config struct {
 	Options *Options
 }
 
-// implementation runs the protocol versions from firstVersion up to that of the next one.
+// implementation has the formats of the protocol versions from firstVersion up to that of the next one.
 type implementation struct {
 	firstVersion uint32
-	newEngine    func(*Config) (engine.Engine, error)
 	decodeBatch  func(*protocol.Network, protocol.PartitionID, *protocol.Certificate, []byte) (*engine.Batch, error)
 
 	commitAccounts func(*protocol.Genesis, genesis.Accounts) error
@@ -62,10 +61,10 @@ type implementation struct {
 	importState func(*protocol.Network, *storage.PartitionStore, *protocol.Certificate, func() ([]byte, error)) (engine.ImportedState, error)
 }
 
-// implementations is in ascending order. A replica stops before an epoch above protocol.EpochRecord.GetMaxVersion.
+// implementations is in ascending order. A replica stops before an epoch above protocol.Version4.
 var implementations = []implementation{
 	{
-		firstVersion: protocol.Version1, newEngine: newVersion3Engine, decodeBatch: v3.DecodeBatch,
+		firstVersion: protocol.Version1, decodeBatch: v3.DecodeBatch,
 		commitAccounts: genesis.CommitAccounts, importGenesis: genesis.ImportPartition,
 		exportState: func(_ *protocol.Network, store *storage.PartitionStore, pivot *protocol.Header, runTasks engine.FrameTaskRunner) (uint64, error) {
 			return v3.ExportState(store, pivot, runTasks)
@@ -77,34 +76,10 @@ var implementations = []implementation{
 		},
 	},
 	{
-		firstVersion: protocol.Version4, newEngine: newVersion4Engine, decodeBatch: v4.DecodeBatch,
+		firstVersion: protocol.Version4, decodeBatch: v4.DecodeBatch,
 		commitAccounts: genesis.CommitRows, importGenesis: durable.ImportGenesis,
 		exportState: durable.ExportState, importState: durable.ImportState,
 	},
-}
-
-func newVersion3Engine(config *Config) (engine.Engine, error) {
-	return v3.New(v3.Config{
-		Partition: config.Partition, Self: config.Self, Archive: config.Archive, Verifier: config.Verifier,
-		Loop: config.Loop, StoreLoop: config.StoreLoop, Store: config.Store, ReadBatch: config.ReadBatch,
-		Sender: config.Sender, Budget: config.Budget, Rand: config.Rand, Logger: config.Logger, Options: &config.Options.Options,
-	}), nil
-}
-
-// newVersion4Engine takes its limits from the options that have the same meaning in version 3.
-func newVersion4Engine(config *Config) (engine.Engine, error) {
-	ledger := &config.Options.Ledger
-	return v4.New(v4.Config{
-		Partition: config.Partition, Self: config.Self, Verifier: config.Verifier,
-		Loop: config.Loop, StoreLoop: config.StoreLoop, Store: config.Store, ReadBatch: config.ReadBatch,
-		Sender: config.Sender, Budget: config.Budget, Rand: config.Rand, Logger: config.Logger,
-		Options: v4.Options{
-			MaxSaveBacklogBytes: uint64(max(ledger.CacheBytes/2, v3.MinSaveBacklogBytes)),
-			MaxBatchBytes:       ledger.MaxBatchBytes, MaxBatchCheckpoints: ledger.MaxBatchCheckpoints,
-			RepairRetryInterval: ledger.RepairRetryInterval, StreamRetryInterval: config.Options.Delivery.RetryInterval,
-			StateSync: config.Options.StateSync,
-		},
-	})
 }
 
 func selectImplementation(version uint32) *implementation {
@@ -113,19 +88,6 @@ func selectImplementation(version uint32) *implementation {
 		index--
 	}
 	return &implementations[index]
-}
-
-// NewEngine returns the engine for the epoch of the store's latest savepoint or, without one, for the latest known epoch.
-func NewEngine(config Config) (engine.Engine, error) {
-	version := findStateVersion(config.Verifier, ListSavepoints(config.Store))
-	return selectImplementation(min(version, config.Verifier.GetTrustRoot().GetMaxVersion())).newEngine(&config)
-}
-
-func findStateVersion(verifier *protocol.Verifier, savepoints []engine.Savepoint) uint32 {
-	if len(savepoints) == 0 {
-		return verifier.LatestEpoch().ProtocolVersion
-	}
-	return findHeaderVersion(verifier, &savepoints[len(savepoints)-1].Header)
 }
 
 // findHeaderVersion also serves genesis, whose header names no version, and a batch before the trust root, which has no record.

@@ -9,6 +9,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
+	"github.com/corvane-pay/cairn/internal/storage"
 )
 
 func TestHeaderSelectsTheFormatOfItsBody(t *testing.T) {
@@ -29,20 +30,17 @@ func TestHeaderSelectsTheFormatOfItsBody(t *testing.T) {
 	}
 }
 
-func TestStateHasTheVersionOfItsLatestSavepoint(t *testing.T) {
-	committee := protocoltest.NewCommittee(4, 1)
-	committee.Record.ProtocolVersion, committee.Genesis.Committee.ProtocolVersion = protocol.Version2, protocol.Version2
-	committee.Network = committee.Genesis.Network()
-	next, change := committee.ProposeSuccessor()
-	verifier := committee.NewVerifier(t)
-	require.NoError(t, verifier.AddEpochChange(committee.CertifyChange(change, protocol.ResultApplied)))
-	genesis := engine.Savepoint{Certificate: committee.Genesis.Certificate(0)}
-	switching := engine.Savepoint{Certificate: &protocol.Certificate{Header: protocol.Header{ProtocolVersion: protocol.Version2, SwitchesEpoch: true}}}
-	switched := engine.Savepoint{Certificate: &protocol.Certificate{Header: protocol.Header{Epoch: 1}}}
+func TestLastSavepointOfVersion3IsConvertedOnlyWithEveryChain(t *testing.T) {
+	findVersion := func(header protocol.Header, unsaved ...storage.UnsavedChain) uint32 {
+		return findStateVersion(&storage.Savepoint{Certificate: &protocol.Certificate{Header: header}, Unsaved: unsaved})
+	}
+	cancelling := protocol.Header{ProtocolVersion: protocol.Version3, SwitchesEpoch: true, DrainedSince: 1}
+	converting := cancelling
+	converting.Converts = true
 
-	require.EqualValues(t, protocol.Version, findStateVersion(verifier, nil))
-	require.EqualValues(t, protocol.Version2, findStateVersion(verifier, []engine.Savepoint{genesis}))
-	require.EqualValues(t, protocol.Version2, findStateVersion(verifier, []engine.Savepoint{genesis, switching}))
-	require.EqualValues(t, protocol.Version, findStateVersion(verifier, []engine.Savepoint{switching, switched}))
-	require.EqualValues(t, protocol.Version2, findStateVersion(next.NewVerifier(t), []engine.Savepoint{switching}), "before the trust root")
+	require.EqualValues(t, protocol.Version1, findVersion(protocol.Header{}))
+	require.EqualValues(t, protocol.Version3, findVersion(cancelling))
+	require.EqualValues(t, protocol.Version4, findVersion(converting))
+	require.EqualValues(t, protocol.Version3, findVersion(converting, storage.UnsavedChain{Chain: 7}))
+	require.EqualValues(t, protocol.Version4, findVersion(protocol.Header{ProtocolVersion: protocol.Version4}, storage.UnsavedChain{Chain: 7}))
 }

@@ -12,17 +12,19 @@ import (
 type history struct {
 	blocks map[protocol.ChainID][]*protocol.Block
 	acks   []protocol.Ack
-	// unopened holds the blocks of height 0, which precede those of their chains. streams is nil before protocol version 4.
+	// unopened holds the blocks of height 0, whose chains are not open.
 	unopened []*protocol.Block
 	streams  *streamAudit
+	drain    drainAudit
+	// earlierHeights holds the height of each chain's last block before protocol version 4.
+	earlierHeights map[protocol.ChainID]protocol.BlockHeight
 }
 
 func (c *checker) newHistory() *history {
-	h := &history{blocks: map[protocol.ChainID][]*protocol.Block{}}
-	if c.simulation.usesStreams() {
-		h.streams = newStreamAudit(c.simulation.network)
+	return &history{
+		blocks: map[protocol.ChainID][]*protocol.Block{}, earlierHeights: map[protocol.ChainID]protocol.BlockHeight{},
+		streams: newStreamAudit(c.simulation.network), drain: drainAudit{findEpoch: c.simulation.findEpoch},
 	}
-	return h
 }
 
 type channelKey struct{ sender, recipient protocol.ChainID }
@@ -35,7 +37,8 @@ func (c *checker) auditHistory(final *finalState) {
 		err = errors.Join(err, c.collectPartition(h, partition))
 	}
 	if err == nil {
-		err = errors.Join(h.checkChannels(), h.checkOperations(c.simulation.network, c.answers), h.checkReads(c.reads), h.checkBalances(final))
+		err = errors.Join(h.checkChannels(), h.drain.checkConversion(),
+			h.checkOperations(c.simulation.network, c.answers), h.checkReads(c.reads), h.checkBalances(final))
 	}
 	if err != nil {
 		c.reportViolation("audit: %w", err)
@@ -65,7 +68,7 @@ func (c *checker) collectPartition(h *history, partition protocol.PartitionID) e
 }
 
 func (h *history) addBatch(network *protocol.Network, p *proposal) error {
-	if h.streams != nil {
+	if p.header.HasVersion(protocol.Version4) {
 		batch, err := p.decodeStreamBatch(network)
 		if err != nil {
 			return err
@@ -77,16 +80,20 @@ func (h *history) addBatch(network *protocol.Network, p *proposal) error {
 		return err
 	}
 	h.acks = append(append(h.acks, body.IncomingAcks...), body.EmittedAcks...)
+	h.streams.skipBatch(&p.header)
+	err = h.drain.addBatch(&p.header, body)
 	for index := 0; err == nil && index < body.BlockCount(); index++ {
-		err = h.addBlock(body.GetBlock(index))
+		block := body.GetBlock(index)
+		err = h.addBlock(block, false)
+		h.earlierHeights[block.Chain] = block.Height
 	}
 	return err
 }
 
-func (h *history) addBlock(block *protocol.Block) error {
+func (h *history) addBlock(block *protocol.Block, isOfVersion4 bool) error {
 	earlierCount := len(h.blocks[block.Chain])
 	switch {
-	case h.streams != nil && block.Height == 0 && earlierCount == 0 && block.Chain >= openChainCount:
+	case isOfVersion4 && block.Height == 0 && earlierCount == int(h.earlierHeights[block.Chain]) && block.Chain >= openChainCount:
 		h.unopened = append(h.unopened, block)
 	case int(block.Height) == earlierCount+1:
 		h.blocks[block.Chain] = append(h.blocks[block.Chain], block)
@@ -96,19 +103,13 @@ func (h *history) addBlock(block *protocol.Block) error {
 	return nil
 }
 
+// iterateBlocks yields the blocks of each chain in order. Those of height 0 precede its others of protocol version 4.
 func (h *history) iterateBlocks(yield func(*protocol.Block) bool) {
-	for _, block := range h.unopened {
-		if !yield(block) {
-			return
-		}
+	var earlier, later []*protocol.Block
+	for id, blocks := range h.blocks {
+		earlier, later = append(earlier, blocks[:h.earlierHeights[id]]...), append(later, blocks[h.earlierHeights[id]:]...)
 	}
-	for _, blocks := range h.blocks {
-		for _, block := range blocks {
-			if !yield(block) {
-				return
-			}
-		}
-	}
+	slices.Values(slices.Concat(earlier, h.unopened, later))(yield)
 }
 
 // checkChannels requires that each channel consumed exactly what was sent (P1).
@@ -143,10 +144,7 @@ func (h *history) checkChannels() error {
 			return fmt.Errorf("P1: ack %+v covers a message that was not consumed", ack)
 		}
 	}
-	if h.streams != nil {
-		return h.streams.checkInputs()
-	}
-	return nil
+	return h.streams.checkInputs()
 }
 
 // checkOperations requires that each operation is signed, executed at most once,
@@ -178,9 +176,16 @@ func (h *history) checkOperations(network *protocol.Network, answers []answer) e
 
 // checkReads requires that every state that a node served is the certified one (P2).
 func (h *history) checkReads(reads []chainRead) error {
+	convertedHashes := map[protocol.ChainID]protocol.Hash{}
 	for _, read := range reads {
 		blocks := h.blocks[read.id]
-		if read.height > 0 && (int(read.height) > len(blocks) || blocks[read.height-1].StateHash != read.stateHash) {
+		if read.isOfVersion4 && read.height > 0 && read.height == h.earlierHeights[read.id] {
+			// No block has the state hash that the conversion has given the chain.
+			if other, found := convertedHashes[read.id]; found && other != read.stateHash {
+				return fmt.Errorf("P2: chain %d was converted to the states %s and %s", read.id, other, read.stateHash)
+			}
+			convertedHashes[read.id] = read.stateHash
+		} else if read.height > 0 && (int(read.height) > len(blocks) || blocks[read.height-1].StateHash != read.stateHash) {
 			return fmt.Errorf("P2: chain %d was served at height %d with state %s, which is not certified", read.id, read.height, read.stateHash)
 		}
 	}

@@ -124,6 +124,9 @@ func (c *checker) observeCertified(header *protocol.Header) {
 	if earlier, found := c.certified[key]; found && earlier != hash {
 		c.reportViolation("fork: batch %d of partition %d is certified as %s and %s", key.height, key.partition, earlier, hash)
 	}
+	if _, found := c.certified[key]; !found && header.Converts {
+		c.simulation.observeConversion(header)
+	}
 	c.certified[key], c.tips[key.partition] = hash, max(c.tips[key.partition], key.height)
 }
 
@@ -221,7 +224,7 @@ func (c *checker) checkExclusions(cast *vote) error {
 
 // listCoveredChains returns the chains for which a vote on p vouches, unless it excludes them.
 func (c *checker) listCoveredChains(p *proposal) (chains []protocol.ChainID, err error) {
-	if c.simulation.usesStreams() {
+	if p.header.HasVersion(protocol.Version4) {
 		batch, err := p.decodeStreamBatch(c.simulation.network)
 		for index := 0; err == nil && index < len(batch.Blocks); index++ {
 			chains = append(chains, batch.Blocks[index].Chain)
@@ -259,6 +262,7 @@ func (c *checker) checkDurability(key voteKey, cast *vote) error {
 
 func (c *checker) observeRead(p *process, header *protocol.Header, read chainRead) {
 	c.observeCertified(header)
+	read.isOfVersion4 = header.HasVersion(protocol.Version4)
 	key := readKey{p.node, read.id}
 	if state, isUnavailable := p.unavailableChains[read.id]; isUnavailable {
 		c.reportViolation("P3: %s served chain %d, which is %s", p.node.Name, read.id, state)

@@ -55,12 +55,16 @@ func (s *simulation) advanceCommitteeChange() {
 		n, newest := s.drawNode((*node).isHonestAndRunning), s.nodes[len(s.nodes)-1]
 		switch {
 		case n == nil:
-		case n.process.verifier.LatestEpoch().Epoch == proposed.Epoch:
+		case n.process.verifier.LatestEpoch().Epoch >= proposed.Epoch:
 			s.recordEvent("epoch", "epoch", proposed.Epoch)
 			s.epochs = append(s.epochs, proposed)
 		case (newest.isRetired || !newest.isHonest() || !newest.isRecovering) && s.drawBool(3*retryProbability):
 			s.submitCommitteeChange(n.process)
 		}
+		return
+	}
+	if proposed.IsDraining() {
+		s.followDrain()
 		return
 	}
 	hasSwitched := func(status *replica.Status) bool {
@@ -81,9 +85,11 @@ func (s *simulation) submitCommitteeChange(source *process) {
 	change := &protocol.CommitteeChange{Record: *s.proposedEpoch, GovernanceSignatures: []protocol.GovernanceSignature{
 		{Key: governanceSigner.PublicKey(), Signature: governanceSigner.Sign(s.proposedEpoch.ComputeDigest(s.network.ID))},
 	}}
-	for _, r := range source.replicas {
-		if applied := r.Status().Applied; applied != nil {
-			change.Readiness = append(change.Readiness, *applied)
+	for partition := range protocol.PartitionID(s.network.PartitionCount) {
+		if n := s.findNode(source.node.Key, partition); n.isRunning() {
+			if applied := n.process.getReplica(partition).Status().Applied; applied != nil {
+				change.Readiness = append(change.Readiness, *applied)
+			}
 		}
 	}
 	operation := protocol.Operation{Chain: protocol.AdminChain, Kind: protocol.OperationChangeCommittee, Change: change}

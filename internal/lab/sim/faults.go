@@ -250,7 +250,7 @@ func (s *simulation) injectResourceShortage(n *node) bool {
 
 func (s *simulation) injectStoreCorruption(n *node) bool {
 	store := drawElement(s.random, n.process.stores...)
-	if s.usesStreams() && s.drawBool(0.6) {
+	if s.getLatestEpoch().HasVersion(protocol.Version4) && s.drawBool(0.6) {
 		return s.canLoseState(n) && s.corruptSavepointFile(n, store)
 	}
 	keys, err := store.ListKeys()

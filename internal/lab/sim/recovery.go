@@ -51,7 +51,7 @@ func (s *simulation) requireRecovery() {
 	s.waitUntil("recovery", func() bool {
 		s.restartStoppedNodes()
 		s.readRandomChain()
-		return s.areNodesReady() && s.proposedEpoch == nil
+		return s.areNodesReady() && s.proposedEpoch == nil && !s.isUpgradePending()
 	})
 	s.waitForEmptyOutboxes() // New payments could hide a delivery that has stalled.
 	s.requirePayments()

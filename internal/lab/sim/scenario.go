@@ -25,6 +25,8 @@ type scenario struct {
 	parameters *protocol.Parameters
 	// switchesVersion starts the network at protocol version 1, or at 2 with startsAtVersion2.
 	switchesVersion, startsAtVersion2 bool
+	// upgradeTime, unless it is 0, is when a network of protocol version 3 starts its drain and conversion.
+	upgradeTime time.Duration
 	// losesProgressRecords makes a wipe or a rollback affect the progress records too, as that of a whole machine does.
 	losesProgressRecords bool
 	// misleadsPeers adds misroutesOperations and claimsPruned to the random behaviors of the Byzantine members.

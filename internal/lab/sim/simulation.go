@@ -200,6 +200,7 @@ func (s *simulation) waitUntil(goal string, condition func() bool) {
 		}
 		s.checker.checkStreams()
 		s.advanceCommitteeChange()
+		s.startDrainIfDue()
 	}
 }
 

@@ -67,7 +67,7 @@ func (a *streamAudit) addBatch(h *history, header *protocol.Header, body *v4.Bod
 	for index := range body.Blocks {
 		converted, err := p.addBlock(&body.Blocks[index], header.Timestamp)
 		if err == nil {
-			err = h.addBlock(converted)
+			err = h.addBlock(converted, true)
 		}
 		if err != nil {
 			return err
@@ -81,6 +81,12 @@ func (a *streamAudit) addBatch(h *history, header *protocol.Header, body *v4.Bod
 	}
 	p.batches = append(p.batches, batch)
 	return nil
+}
+
+// skipBatch takes the next batch of its partition if that is of an earlier version. No ack can name it.
+func (a *streamAudit) skipBatch(header *protocol.Header) {
+	p := a.partitions[header.Partition]
+	p.batches = append(p.batches, &auditedBatch{header: header, body: &v4.Body{}})
 }
 
 // addArrivals requires that the messages of a batch that are not from the inbox are exactly those of its ranges.
@@ -238,6 +244,7 @@ func (a *streamAudit) isAckCertified(ack *v4.Ack, header *protocol.Header) bool 
 		return false
 	}
 	source := batches[ack.Height-1]
-	return source.header.Timestamp <= header.Timestamp && source.consumed[header.Partition] == ack.Length &&
+	return source.header.HasVersion(protocol.Version4) && source.header.Timestamp <= header.Timestamp &&
+		source.consumed[header.Partition] == ack.Length &&
 		slices.Equal(source.congested, ack.Congestion.Recipients)
 }

@@ -15,7 +15,7 @@ const (
 	congestingChain, congestingBalance = 5, 100 * v4.CongestionThreshold
 )
 
-// usesStreams reports whether the network runs protocol version 4.
+// usesStreams reports whether the network starts with protocol version 4.
 func (s *simulation) usesStreams() bool { return s.scenario.protocolVersion == protocol.Version4 }
 
 func (p *proposal) decodeStreamBatch(network *protocol.Network) (*v4.Batch, error) {
@@ -42,7 +42,7 @@ type traffic struct {
 func (c *checker) measureTraffic(headerHash protocol.Hash) traffic {
 	total, isKnown := c.traffic[headerHash]
 	p := c.proposals[headerHash]
-	if isKnown || p == nil || !c.simulation.usesStreams() {
+	if isKnown || p == nil || !p.header.HasVersion(protocol.Version4) {
 		return total
 	}
 	total = c.measureTraffic(p.header.Parent)
@@ -78,7 +78,7 @@ func (c *checker) countUnconsumed() (count int) {
 	// The checker does not believe the certificates that a Byzantine leader sends.
 	for _, n := range c.simulation.listNodes((*node).isHonestAndRunning) {
 		for _, hosted := range n.process.replicas {
-			if applied := hosted.Status().Applied; applied != nil && c.simulation.usesStreams() {
+			if applied := hosted.Status().Applied; applied != nil && applied.Header.HasVersion(protocol.Version4) {
 				c.observeCertified(&applied.Header)
 			}
 		}

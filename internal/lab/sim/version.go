@@ -18,8 +18,8 @@ func (s *simulation) exerciseVersions() {
 	s.submitOperation(s.signOperation(operation), func() {})
 }
 
-// proposeEpoch starts a committee change to record, at the protocol version of the scenario.
+// proposeEpoch starts a committee change to record, at the protocol version of the scenario or above.
 func (s *simulation) proposeEpoch(record protocol.EpochRecord) {
-	record.ProtocolVersion, record.LeaderTerm = s.scenario.protocolVersion, s.scenario.leaderTerm
+	record.ProtocolVersion, record.LeaderTerm = max(record.ProtocolVersion, s.scenario.protocolVersion), s.scenario.leaderTerm
 	s.proposedEpoch = &record
 }

@@ -141,10 +141,12 @@ type chainRead struct {
 	stateHash   protocol.Hash
 	balance     protocol.Amount
 	outboxCount uint64
+	// isOfVersion4 is set only in checker.reads.
+	isOfVersion4 bool
 }
 
 func newChainRead(version engine.Chain) chainRead {
-	return chainRead{version.ID(), version.Height(), version.ComputeStateHash(), version.State().Balance, version.CountUndelivered()}
+	return chainRead{version.ID(), version.Height(), version.ComputeStateHash(), version.State().Balance, version.CountUndelivered(), false}
 }
 
 // readChain calls onAnswer unless n refuses. An unknown chain has height 0.

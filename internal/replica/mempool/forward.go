@@ -43,7 +43,7 @@ func (p *Pool) Sweep(maxCount int, progressTime time.Time, censorshipTimeout tim
 	now := p.config.Now()
 	var overdue []*entry
 	p.blockedCount = 0
-	order := relayOrder{ledger: p.ledger}
+	order, isDraining := relayOrder{ledger: p.ledger}, p.isDraining()
 	for _, waiting := range p.listVerified() {
 		switch isOverdue := now.Sub(waiting.checkTime) >= p.config.SweepInterval; {
 		case isOverdue && p.finishIfDecided(waiting):
@@ -52,8 +52,9 @@ func (p *Pool) Sweep(maxCount int, progressTime time.Time, censorshipTimeout tim
 			if isOverdue && !p.config.IsChainConfirmedBlocked(waiting.Operation.Chain) {
 				overdue = append(overdue, waiting)
 			}
-		case (isOverdue || waiting.isExcess) && p.isBackpressured(waiting.Operation):
-			// The leader drops it until the backlog shrinks. A later sweep then forwards it as lost.
+		case isDraining && waiting.Operation.Chain != protocol.AdminChain,
+			(isOverdue || waiting.isExcess) && p.isBackpressured(waiting.Operation):
+			// The leader leaves it out until the drain ends or the backlog shrinks. A later sweep then forwards it as lost.
 			p.blockedCount++
 			waiting.backpressureTime = now
 		case order.mustWait(waiting):

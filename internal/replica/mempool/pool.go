@@ -91,7 +91,7 @@ func New(config Config) *Pool {
 	}
 }
 
-// Open lets p admit operations against ledger, which is at header.
+// Open lets p admit operations against ledger, which is at header. An open pool keeps its operations.
 func (p *Pool) Open(ledger engine.Admission, header *protocol.Header) {
 	p.ledger, p.header = ledger, header
 }
@@ -139,12 +139,12 @@ func (p *Pool) IsSignatureVerified(check protocol.SignatureCheck) bool {
 func (p *Pool) SelectRequests(maxCount, maxMessages int, skip func(protocol.ChainID) bool) []engine.Request {
 	requests := make([]engine.Request, 0, min(maxCount, len(p.verified)))
 	messageCount, deferredChains := 0, map[protocol.ChainID]bool{}
-	order := relayOrder{ledger: p.ledger}
+	order, isDraining := relayOrder{ledger: p.ledger}, p.isDraining()
 	for _, waiting := range p.listVerified() {
 		switch id := waiting.Operation.Chain; {
 		case len(requests) == maxCount:
 			return requests
-		case deferredChains[id] || skip(id) || order.mustWait(waiting):
+		case isDraining && id != protocol.AdminChain || deferredChains[id] || skip(id) || order.mustWait(waiting):
 			continue
 		case waiting.messageCount <= 1:
 		case messageCount > 0 && messageCount+waiting.messageCount > maxMessages:
@@ -157,6 +157,12 @@ func (p *Pool) SelectRequests(maxCount, maxMessages int, skip func(protocol.Chai
 		order.recordSelection(waiting)
 	}
 	return requests
+}
+
+// isDraining reports whether the next batch is of a draining epoch, so that all operations but committee changes wait.
+func (p *Pool) isDraining() bool {
+	epoch, isKnown := p.config.Verifier.FindEpoch(p.header.NextEpoch())
+	return isKnown && epoch.IsDraining()
 }
 
 // ResolveBatch must be called for each batch once the ledger has committed it. It answers the operations

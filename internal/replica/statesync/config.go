@@ -91,8 +91,9 @@ type Config struct {
 	Logger    *slog.Logger
 	Rand      *rand.Rand
 	Options   Options
-	// NewTransfer, if set, replaces the download of versions 1 to 3.
-	NewTransfer func(*Attempt) Transfer
+	// NewTransfer, if set, downloads the pivots from protocol version FirstTransferVersion on.
+	NewTransfer          func(*Attempt) Transfer
+	FirstTransferVersion uint32
 }
 
 // Progress describes the latest restore.

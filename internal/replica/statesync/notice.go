@@ -34,7 +34,7 @@ func (m *latePivotNotice) Decode(reader *codec.Reader) { m.needsSavepoints = rea
 
 // sendNotices repeats until the partition has chosen the pivot that it will open.
 func (s *Service) sendNotices() {
-	s.isSendingNotices = s.config.Options.SendsNotices && s.restore != nil && !s.restore.isAnnounced
+	s.isSendingNotices = s.config.Options.SendsNotices && s.restore != nil && !s.restore.isAnnounced && !s.expectsOtherFormat()
 	if !s.isSendingNotices {
 		return
 	}

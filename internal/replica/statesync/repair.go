@@ -42,7 +42,8 @@ func (s *Service) ReplaceChain(id protocol.ChainID, entry protocol.ManifestEntry
 // until that succeeds, or a restore, which verifies every page, has started.
 func (s *Service) RepairManifest() {
 	savepoints := s.config.Store.ListSavepoints()
-	if s.isRepairingManifest || s.closed || s.restore != nil && !s.IsSearching() || len(savepoints) == 0 {
+	if s.isRepairingManifest || s.closed || s.restore != nil && !s.IsSearching() || len(savepoints) == 0 ||
+		s.hasOtherFormat(&savepoints[len(savepoints)-1].Certificate.Header) {
 		return
 	}
 	s.isRepairingManifest = true

@@ -70,7 +70,7 @@ func (s *Service) Restore(callbacks RestoreCallbacks) {
 	s.restore = &restore{callbacks: callbacks, isAwaitingSlot: true, mayDefer: s.mayUseLatePivot()}
 	if s.restore.mayDefer {
 		s.config.Budget.preliminary.addPartition(s.config.Partition)
-		if !s.isSendingNotices && s.config.NewTransfer == nil {
+		if !s.isSendingNotices {
 			s.sendNotices()
 		}
 	}

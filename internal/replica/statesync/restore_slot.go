@@ -20,7 +20,7 @@ type restoreSlot struct {
 func (r *restoreSlot) releaseSlot() {
 	if !r.isReleased {
 		r.isReleased = true
-		if config := &r.service.config; config.NewTransfer != nil {
+		if config := &r.service.config; r.service.expectsOtherFormat() {
 			config.Budget.preliminary.removePartition(config.Partition) // No partition waits for a stalled prefetch.
 		}
 		r.service.config.Budget.restores.releaseSlot()

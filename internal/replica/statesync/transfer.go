@@ -64,9 +64,19 @@ func (s *Service) mayUseLatePivot() bool {
 	return len(s.config.Store.ListSavepoints()) == 0
 }
 
+// hasOtherFormat reports whether Config.NewTransfer downloads pivot.
+func (s *Service) hasOtherFormat(pivot *protocol.Header) bool {
+	return s.config.NewTransfer != nil && pivot.HasVersion(s.config.FirstTransferVersion)
+}
+
+// expectsOtherFormat predicts hasOtherFormat for the pivot that a search will find.
+func (s *Service) expectsOtherFormat() bool {
+	return s.config.NewTransfer != nil && s.config.Verifier.LatestEpoch().HasVersion(s.config.FirstTransferVersion)
+}
+
 // startTransfer downloads pivot from sources. mostSources is the number of peers with any one pivot.
 func (s *Service) startTransfer(attempt *restore, pivot *protocol.Certificate, sources []protocol.PublicKey, rule RefusalRule, mostSources int) {
-	if s.config.NewTransfer == nil {
+	if !s.hasOtherFormat(&pivot.Header) {
 		d := s.newDownload(attempt.pivot, sources)
 		d.refusal = rule
 		attempt.transfer, attempt.download, s.latestDownload = d, d, d

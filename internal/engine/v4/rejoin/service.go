@@ -61,10 +61,13 @@ func New(config Config) *Service {
 	s.pivots = statesync.New(statesync.Config{
 		Partition: config.Partition, Verifier: config.Verifier, Loop: config.Loop, Store: config.Store.Pages,
 		Sender: config.Sender, Budget: config.Budget, Logger: config.Logger, Rand: config.Rand, Options: config.Options,
-		NewTransfer: s.startTransfer,
+		NewTransfer: s.startTransfer, FirstTransferVersion: protocol.Version4,
 	})
 	return s
 }
+
+// GetStateSync returns the service that chooses pivots. It also serves and downloads the savepoints of versions 1 to 3.
+func (s *Service) GetStateSync() *statesync.Service { return s.pivots }
 
 // Close stops serving and downloading. No callback runs afterwards.
 func (s *Service) Close() {

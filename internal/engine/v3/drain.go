@@ -1,0 +1,81 @@
+package v3
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/corvane-pay/cairn/internal/engine"
+	"github.com/corvane-pay/cairn/internal/ledger"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// This file has the rules for the batches of a draining epoch. See docs/internals/upgrade.md.
+
+var _ engine.ConvertibleExecutor = (*Executor)(nil)
+
+// isConversion reports whether change, which may be nil, ends epoch with the change to version 4.
+func isConversion(epoch *protocol.EpochRecord, change *protocol.EpochChange) bool {
+	if change == nil {
+		return false
+	}
+	applied := change.Block.FindCommitteeChange()
+	return applied != nil && epoch.IsConvertedBy(&applied.Record)
+}
+
+// buildBatch is Ledger.Build, and sets the fields of header that describe a drain.
+func (x *Executor) buildBatch(input ledger.Input, header *protocol.Header) (*ledger.Execution, error) {
+	if !input.Epoch.IsDraining() {
+		return x.Ledger.Build(input)
+	}
+	input.Operations = slices.DeleteFunc(slices.Clone(input.Operations), func(request engine.Request) bool {
+		return request.Operation.Kind != protocol.OperationChangeCommittee
+	})
+	// Payments wait for these checkpoints, so all of them are due.
+	input.Checkpoints = x.AppendOldestUncovered(input.Checkpoints, x.engine.config.Options.Ledger.MaxBatchCheckpoints, math.MaxInt64)
+	built, err := x.Ledger.Build(input)
+	if err == nil {
+		header.DrainedSince, err = x.ComputeDrainedSince(built)
+	}
+	header.Converts = isConversion(input.Epoch, input.EpochChange)
+	if err == nil && header.Converts && header.DrainedSince == 0 {
+		input.EpochChange = nil
+		return x.buildBatch(input, header)
+	}
+	return built, err
+}
+
+// checkDrain compares header with executed, which is its batch.
+func (x *Executor) checkDrain(header *protocol.Header, executed *execution) error {
+	epoch, isKnown := x.engine.config.Verifier.FindEpoch(header.Epoch)
+	if !isKnown {
+		return nil // A batch before the trust root is only replayed.
+	}
+	drainedSince, err := x.ComputeDrainedSince(executed.result)
+	if err != nil {
+		return err
+	}
+	switch converts := isConversion(epoch, executed.body.FindEpochChange()); {
+	case header.DrainedSince != drainedSince:
+		err = fmt.Errorf("it is drained since %d, expected %d", header.DrainedSince, drainedSince)
+	case header.Converts != converts:
+		err = fmt.Errorf("its conversion flag is %t, expected %t", header.Converts, converts)
+	case converts && drainedSince == 0:
+		err = fmt.Errorf("it switches to protocol version %d, but is not drained", protocol.Version4)
+	case epoch.IsDraining():
+		err = checkOnlyCommitteeChanges(executed.body)
+	}
+	if err != nil {
+		return fmt.Errorf("%w %d of partition %d: %w", engine.ErrInvalidBatch, header.Height, header.Partition, err)
+	}
+	return nil
+}
+
+func checkOnlyCommitteeChanges(content *body) error {
+	for operation := range content.IterateOperations {
+		if operation.Kind != protocol.OperationChangeCommittee {
+			return fmt.Errorf("it has a %s operation of chain %d in a draining epoch", operation.Kind, operation.Chain)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,45 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+func getTrace() io.Writer {
+	if *shouldTrace {
+		return os.Stdout
+	}
+	return nil
+}
+
+// drawUpgrade starts the drain at any time of the load.
+func drawUpgrade(seed uint64) scenario {
+	drawn := drawScenario(seed, protocol.Version3)
+	drawn.upgradeTime = time.Duration(1+seed%8) * time.Second
+	if seed%5 == 0 {
+		drawn.partitionCount, drawn.splitsValidators, drawn.byzantineCount = 3, true, 0
+		drawn.faults = slices.DeleteFunc(drawn.faults, func(kind faultKind) bool { return kind.name == "committee change" })
+	}
+	return drawn
+}
+
+func TestUpgradeToVersion4UnderFaults(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			s := newSimulation(seed, drawUpgrade(seed), getTrace())
+			report, err := s.runScenario()
+			require.NoError(t, err)
+			require.Equal(t, s.network.PartitionCount, report.Counters[eventConversion])
+		})
+	}
+}

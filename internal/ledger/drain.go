@@ -1,0 +1,41 @@
+package ledger
+
+import (
+	"cmp"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// ComputeDrainedSince returns Header.DrainedSince for execution, which is not committed yet.
+func (l *Ledger) ComputeDrainedSince(execution *Execution) (protocol.Timestamp, error) {
+	context, parent := execution.context, &l.committed.certificate.Header
+	if !context.Epoch.IsDraining() || execution.ReplayFrom <= context.BatchHeight {
+		return 0, nil
+	}
+	if parent.DrainedSince != 0 && parent.ManifestRoot == execution.ManifestRoot {
+		return parent.DrainedSince, nil
+	}
+	var entry protocol.ManifestEntry
+	var decodeErr error
+	err := execution.manifest.Iterate(nil, func(_, value []byte) bool {
+		entry, decodeErr = decodeManifestEntry(value)
+		return decodeErr == nil && entry.UnfinishedMessages == 0
+	})
+	if err = cmp.Or(err, decodeErr); err != nil || entry.UnfinishedMessages > 0 {
+		return 0, err
+	}
+	return cmp.Or(parent.DrainedSince, context.Timestamp), nil
+}
+
+// CompleteSavepoint reports whether the latest batch is a durable savepoint with every chain. If that
+// savepoint lacks chains that have been repaired since, it starts to save it again.
+func (l *Ledger) CompleteSavepoint() bool {
+	switch saver := l.saver; {
+	case saver.isWriting || len(saver.queue) > 0:
+	case saver.durable.Height() == l.committed.height && len(saver.durable.Unsaved) == 0:
+		return true
+	case len(l.ListUnavailable()) == 0:
+		l.AddSavepoint()
+	}
+	return false
+}

@@ -1,0 +1,74 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/engine"
+)
+
+const (
+	conversionPollInterval = 5 * time.Millisecond
+	// conversionRepairTimeout is how long a validator waits for its unavailable chains before it rejoins instead.
+	conversionRepairTimeout = 2 * time.Second
+)
+
+// conversion takes a replica from the last batch of protocol version 3 to version 4. It waits until that batch is a
+// complete savepoint, and opens the ledger again, as a restart at any moment would. See docs/internals/upgrade.md.
+type conversion struct {
+	replica   *Replica
+	ledger    engine.ConvertibleExecutor
+	startTime time.Time
+}
+
+// findUnconvertedLedger returns the open ledger if it has applied its last batch, and otherwise nil.
+func (r *Replica) findUnconvertedLedger() engine.ConvertibleExecutor {
+	if applied := r.follower.applied; applied == nil || !applied.Header.Converts {
+		return nil
+	}
+	ledger, _ := r.ledger.(engine.ConvertibleExecutor)
+	return ledger
+}
+
+func (c *conversion) schedulePoll() {
+	c.replica.config.Loop.Schedule(conversionPollInterval, func() { c.replica.runTask(c.pollSavepoint) })
+}
+
+func (c *conversion) pollSavepoint() {
+	switch r := c.replica; {
+	case r.ledger != c.ledger:
+	case c.ledger.CompleteSavepoint():
+		c.reopenLedger()
+	case c.shouldRejoin():
+		r.config.Logger.Warn("cannot convert to protocol version 4 without every chain; restoring from peers")
+		r.closeLedger(ErrNotReady)
+	default:
+		c.schedulePoll()
+	}
+}
+
+// shouldRejoin holds only once a quorum has converted, so that the peers have every chain.
+func (c *conversion) shouldRejoin() bool {
+	r := c.replica
+	return !r.config.Archive && len(r.unavailableChains) > 0 && r.config.Loop.Now().Sub(c.startTime) >= conversionRepairTimeout &&
+		r.machine.HighestCertificate().Header.Height >= c.ledger.NextHeight()
+}
+
+// reopenLedger keeps the operations of the mempool, which have waited for the drain.
+func (c *conversion) reopenLedger() {
+	r := c.replica
+	r.releaseLedger(ErrNotReady)
+	err := r.openLedger()
+	if !r.isParticipating() {
+		r.mempool.Close(ErrNotReady)
+	}
+	switch {
+	case err == nil:
+		r.config.Logger.Info("converted to protocol version 4", "duration_ms", r.config.Loop.Now().Sub(c.startTime).Milliseconds())
+	case errors.Is(err, engine.ErrCorruptSavepoint) && !r.config.Archive:
+		r.config.Logger.Error("cannot convert the stored state; restoring from peers", "error", err)
+	default:
+		r.stopPartition(fmt.Errorf("convert to protocol version 4: %w", err))
+	}
+}
