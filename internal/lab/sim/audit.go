@@ -40,6 +40,9 @@ func (c *checker) auditHistory(final *finalState) {
 		err = errors.Join(h.checkChannels(), h.drain.checkConversion(),
 			h.checkOperations(c.simulation.network, c.answers), h.checkReads(c.reads), h.checkBalances(final))
 	}
+	if err == nil && c.simulation.scenario.usesAccountRules {
+		err = c.simulation.checkAccountRules(h.streams)
+	}
 	if err != nil {
 		c.reportViolation("audit: %w", err)
 	}

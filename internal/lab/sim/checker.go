@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/replica"
@@ -277,7 +278,7 @@ func (c *checker) observeResult(n *node, operation *protocol.Operation, result r
 	switch {
 	case errors.Is(result.Err, replica.ErrConflict):
 		c.reportViolation("%s reported a retry of operation %s as a conflict", n.Name, operation.ID)
-	case result.Err == nil || errors.Is(result.Err, replica.ErrExpired):
+	case result.Err == nil || errors.Is(result.Err, replica.ErrExpired) || errors.Is(result.Err, engine.ErrHoldNotOpen):
 		c.answers = append(c.answers, answer{operation, result})
 	}
 }

@@ -19,6 +19,8 @@ type scenario struct {
 	protocolVersion uint32
 	// canCongest gives one chain the money for injectCongestion.
 	canCongest bool
+	// usesAccountRules adds a controller, and a workload of controls, holds and idempotency keys. It needs protocol version 4 from genesis.
+	usesAccountRules bool
 	// splitsValidators gives each validator one node for each partition. It excludes Byzantine members and committee changes.
 	splitsValidators bool
 	// parameters, if not nil, replaces newParameters.

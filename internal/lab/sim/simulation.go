@@ -124,6 +124,9 @@ func (s *simulation) runScenario() (report Report, err error) {
 	s.drawPivotAdversary()
 	s.repeatUntilHealed(maxOperationGap, s.submitRandomOperation)
 	s.repeatUntilHealed(maxReadGap, s.readRandomChain)
+	if s.scenario.usesAccountRules {
+		s.startRulesWorkload()
+	}
 	if s.scenario.switchesVersion {
 		s.repeatUntilHealed(4*maxOperationGap, s.exerciseVersions)
 	}
@@ -145,6 +148,9 @@ func (s *simulation) createNetwork() error {
 			GovernanceKeys: []protocol.PublicKey{governanceSigner.PublicKey()}, GovernanceThreshold: 1,
 			RegistrarKey: registrarSigner.PublicKey(), ProtocolVersion: s.scenario.protocolVersion, LeaderTerm: s.scenario.leaderTerm,
 		},
+	}
+	if s.scenario.usesAccountRules {
+		s.genesis.Committee.ControllerKey, s.genesis.Committee.RecoveryDelay = controllerSigner.PublicKey(), recoveryDelay
 	}
 	if s.scenario.parameters != nil {
 		s.genesis.Parameters = *s.scenario.parameters

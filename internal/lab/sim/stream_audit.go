@@ -203,7 +203,7 @@ func deriveMessages(executed *v4.Executed) (messages []protocol.Message) {
 		message.Kind = protocol.MessageUnsubscribe
 		return []protocol.Message{message}
 	}
-	for index, leg := range operation.Legs {
+	for index, leg := range listPaidLegs(executed) {
 		credit := message
 		credit.Kind, credit.Leg = protocol.MessageCredit, uint16(index)
 		credit.Amount, credit.Data = leg.Amount, leg.Reference

@@ -162,7 +162,11 @@ var streamForgeries = []streamForgery{
 
 // forgeStreamBatch makes one change, the same for every recipient of the proposal. It keeps to one kind during a term.
 func (a *adversary) forgeStreamBatch(p *streamProposal) {
-	forgery := cmp.Or(a.forgery, &streamForgeries[int(p.header.Leadership.TermStart)%len(streamForgeries)])
+	forgeries := streamForgeries
+	if a.simulation.scenario.usesAccountRules {
+		forgeries = ruleForgeries
+	}
+	forgery := cmp.Or(a.forgery, &forgeries[int(p.header.Leadership.TermStart)%len(forgeries)])
 	if forgery.apply(p) {
 		a.simulation.counters[eventForgedStreamBatch]++
 	} else {

@@ -56,12 +56,19 @@ func (s *simulation) drawOperation() protocol.Operation {
 	return operation
 }
 
-func (s *simulation) signOperation(operation protocol.Operation) *protocol.Operation {
+func (s *simulation) drawOperationID() protocol.OperationID {
 	var entropy [16]byte
 	binary.BigEndian.PutUint64(entropy[8:], s.random.Uint64())
-	operation.ID = protocol.ComposeOperationID(protocol.NewTimestamp(s.scheduler.Now()), entropy)
+	return protocol.ComposeOperationID(protocol.NewTimestamp(s.scheduler.Now()), entropy)
+}
+
+func (s *simulation) signOperation(operation protocol.Operation) *protocol.Operation {
+	operation.ID = s.drawOperationID()
 	if s.scenario.excludesHalf(protocol.GetOperationHalf(operation.ComputeDigest(s.network.ID))) {
 		return s.signOperation(operation) // Another ID gives another digest.
+	}
+	if s.scenario.usesAccountRules && operation.Change == nil {
+		return s.signWith(s.drawSigner(&operation), operation)
 	}
 	operation.Signature = computeSignature(&operation, s.network)
 	return &operation
@@ -69,6 +76,9 @@ func (s *simulation) signOperation(operation protocol.Operation) *protocol.Opera
 
 // findSigningKey returns the zero key for a committee change.
 func findSigningKey(operation *protocol.Operation) protocol.PublicKey {
+	if isSignedForAccountRules(operation) {
+		return getSigner(operation)
+	}
 	switch operation.Kind {
 	case protocol.OperationChangeCommittee:
 		return protocol.PublicKey{}

@@ -239,6 +239,13 @@ func TestVoterRejectsAControlInAnEpochWithoutAController(t *testing.T) {
 	require.ErrorContains(t, err, "no controller key")
 }
 
+func TestVoterRejectsAProposalWithAShorterRecoveryDelay(t *testing.T) {
+	n, valid, _ := newRuledProposal(t)
+	n.epoch.RecoveryDelay += time.Millisecond
+	voter := n.nodes[1][0]
+	require.ErrorIs(t, voter.Execute(&voter.execution, valid.decodeProposal(t, n, new(v4.Batch))), partition.ErrInvalidBatch)
+}
+
 func TestVoterWithoutAnyChainDerivesTheKeysAndPayouts(t *testing.T) {
 	n, _, _ := newRuledProposal(t)
 	voter := n.nodes[1][0]
