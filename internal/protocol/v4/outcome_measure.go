@@ -16,7 +16,11 @@ func MeasureOutcome(data []byte) (id *protocol.OperationID, keyBytes, size int) 
 		return nil, 0, 0
 	}
 	if OutcomeKind(data[0]) == OutcomeExecuted {
-		size = skipUvarints(data, keyBytes+1+ShortDigestBytes, 1)
+		size = keyBytes + 1 + ShortDigestBytes
+		if protocol.Result(data[keyBytes]).NamesFirstOperation() {
+			size += len(protocol.OperationID{})
+		}
+		size = skipUvarints(data, size, 1)
 	} else {
 		keyBytes = skipUvarints(data, keyBytes, 1)
 		size = skipUvarints(data, keyBytes, 2)

@@ -13,7 +13,8 @@ func TestMeasureOutcomeAgreesWithTheEncoding(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	drawNumber := func() uint64 { return random.Uint64() >> random.IntN(64) }
 	for range 2000 {
-		outcome := Outcome{Chain: protocol.ChainID(drawNumber()), BlockHeight: protocol.BlockHeight(drawNumber()), Result: protocol.ResultApplied}
+		outcome := Outcome{Chain: protocol.ChainID(drawNumber()), BlockHeight: protocol.BlockHeight(drawNumber())}
+		outcome.Result = protocol.ResultApplied + protocol.Result(random.IntN(int(protocol.ResultKeyConflict)))
 		outcome.OutcomeKey = OutcomeKey{Kind: OutcomeExecuted + OutcomeKind(random.IntN(3)), Payer: protocol.ChainID(drawNumber()), Leg: uint16(drawNumber())}
 		for index := range outcome.ID {
 			outcome.ID[index], outcome.ShortDigest[index] = byte(random.Uint32()), byte(random.Uint32())
