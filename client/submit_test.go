@@ -107,7 +107,7 @@ func newScriptedConfig(t *testing.T, node cairnv1.CairnServiceHandler) Config {
 	t.Helper()
 	genesis := &Genesis{
 		Name: "test", Currency: "EUR", Parameters: protocol.DefaultParameters(), Timestamp: 1, LaunchDeadline: 2,
-		Committee: EpochRecord{GovernanceKeys: []PublicKey{protocoltest.DeriveKey(8)}, GovernanceThreshold: 1, RegistrarKey: protocoltest.DeriveKey(9), ProtocolVersion: protocol.Version},
+		Committee: EpochRecord{GovernanceKeys: []PublicKey{protocoltest.DeriveKey(8)}, GovernanceThreshold: 1, RegistrarKey: protocoltest.DeriveKey(9), ProtocolVersion: protocol.Version3},
 	}
 	genesis.ManifestRoots = make([]merkle.Ref, genesis.PartitionCount)
 	config := Config{Genesis: genesis, TrustNodes: true, DisableDiscovery: true}

@@ -115,7 +115,7 @@ func newTestNetwork(t require.TestingT, chainCount int, options Options) *testNe
 		Parameters: protocol.DefaultParameters(), Timestamp: 1_800_000_000_000,
 		Committee: protocol.EpochRecord{
 			Members: []protocol.Member{{Name: "member", Key: protocoltest.DeriveKey(3)}}, RegistrarKey: registrarKey,
-			GovernanceKeys: []protocol.PublicKey{protocoltest.DeriveKey(4)}, GovernanceThreshold: 1, ProtocolVersion: protocol.Version,
+			GovernanceKeys: []protocol.PublicKey{protocoltest.DeriveKey(4)}, GovernanceThreshold: 1, ProtocolVersion: protocol.Version3,
 		},
 	}}
 	n.genesis.PartitionCount = 1

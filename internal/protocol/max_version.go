@@ -6,5 +6,5 @@ func (r *EpochRecord) GetMaxVersion() uint32 {
 	if r.HasVersion(Version4) {
 		return Version4
 	}
-	return Version
+	return Version3
 }

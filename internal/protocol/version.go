@@ -9,7 +9,7 @@ const (
 	// Version4 has its own batch body and state, which package v4 defines.
 	Version4 = 4
 	// Version is the highest protocol version that a node of this build executes, and that of a new network.
-	Version = Version3
+	Version = Version4
 )
 
 // HasVersion reports whether the rules that version introduced apply in r's epoch.

@@ -41,7 +41,6 @@ type testNetwork struct {
 // createNetwork writes a network of four validators on loopback, and starts nothing.
 func createNetwork(t testing.TB, adjust func(*localnet.Options)) *testNetwork {
 	options := localnet.Options{Spec: testnet.DefaultSpec()}
-	options.Spec.ProtocolVersion = harness.GetProtocolVersion()
 	if adjust != nil {
 		adjust(&options)
 	}

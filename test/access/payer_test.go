@@ -1,7 +1,6 @@
 package access
 
 import (
-	"cmp"
 	"os"
 	"path/filepath"
 	"strings"
@@ -30,9 +29,7 @@ func TestPayerCommandsWithATokenForOneChain(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte("to,amount,via\n2,5,50\n"), 0o600))
 	_, stderr, exitCode = harness.RunCommand(n.ctx, "payroll", path, "--from", "1", "--dry-run", "--network", n.Path)
 	assert.Zero(t, exitCode, stderr)
-	// From version 4 on, the payer's own partition knows the congested relays.
-	needsRelayAccess := cmp.Or(harness.GetProtocolVersion(), protocol.Version) < protocol.Version4
-	assert.Equal(t, needsRelayAccess, strings.Contains(stderr, "were not checked"), stderr)
+	assert.NotContains(t, stderr, "were not checked", "the payer's own partition knows the congested relays")
 	_, stderr, exitCode = harness.RunCommand(n.ctx, "delivery", "explain", "--chain", "1", "--network", n.Path)
 	assert.Equal(t, 1, exitCode)
 	assert.Contains(t, stderr, "lacks the permission read-all")

@@ -66,6 +66,7 @@ var alertFaults = map[string]struct {
 		configure: func(spec *testnet.Spec) { spec.CheckpointInterval = protocol.DefaultParameters().CheckpointInterval },
 		inject: func(n *network) {
 			n.sendPayment()
+			n.sendPayment() // The first block of an idle chain is a checkpoint.
 			n.removeQuorum()
 		},
 	},

@@ -30,7 +30,7 @@ const version4Relay, unopenedChain = 3, 500
 func startVersion4(t *testing.T, adjust func(*testnet.Spec)) *testNetwork {
 	t.Parallel()
 	return startNetwork(t, func(spec *testnet.Spec) {
-		spec.ProtocolVersion, spec.Partitions, spec.RelayChains = protocol.Version4, 2, []protocol.ChainID{version4Relay}
+		spec.Partitions, spec.RelayChains = 2, []protocol.ChainID{version4Relay}
 		adjust(spec)
 	})
 }

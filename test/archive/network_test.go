@@ -11,7 +11,6 @@ import (
 	"github.com/corvane-pay/cairn/internal/lab/localnet"
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
 	"github.com/corvane-pay/cairn/internal/ops/netclient"
-	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 	"github.com/corvane-pay/cairn/test/harness"
 	"github.com/corvane-pay/cairn/test/s3server"
@@ -34,9 +33,6 @@ func launchNetwork(t *testing.T, adjustSpec func(*testnet.Spec)) *testNetwork {
 	t.Parallel()
 	spec := harness.DefaultSpec()
 	spec.CheckpointInterval, spec.SavepointInterval = time.Second, 500*time.Millisecond
-	if isVersion4Test(t) {
-		spec.ProtocolVersion = protocol.Version4
-	}
 	adjustSpec(&spec)
 	network := harness.Launch(t, spec)
 	return &testNetwork{network, t, network.NewClient()}

@@ -11,44 +11,88 @@ import (
 	"github.com/corvane-pay/cairn/internal/lab/localnet"
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
 	"github.com/corvane-pay/cairn/internal/ops/netclient"
-	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/recovery"
 )
 
-// The payer's partition and the archive return to images, so nothing but the recipient's partition shows the lost debit.
-func TestSilentRollbackOfOnePartitionCannotChangeTheSupplyOfVersion4(t *testing.T) {
-	n := launchNetwork(t, func(spec *testnet.Spec) {
-		spec.ProtocolVersion, spec.NodesPerValidator, spec.Archives = protocol.Version4, 2, 1
-		spec.Config.History.ArchiveQuorum = 2 // The archive returns to an image, so the validators must keep the batches after it.
-		spec.Config.Testing.TraceFile = ""    // The lost batches are certified again with other content.
+// launchForSilentRollback returns a network in which each node hosts one partition, and pruning needs two archives.
+func launchForSilentRollback(t *testing.T, archiveCount int) *testNetwork {
+	return launchNetwork(t, func(spec *testnet.Spec) {
+		spec.NodesPerValidator, spec.Archives = 2, archiveCount
+		spec.Config.History.ArchiveQuorum = 2
+		spec.Config.Testing.TraceFile = "" // The lost batches are certified again with other content.
 	})
+}
+
+// savePayerImages restarts the nodes of chain 1 and the first archive, to copy their files. restoreImages restarts them on those copies.
+func (n *testNetwork) savePayerImages() (restoreImages func()) {
 	payerNodes, _ := n.splitNodes(1)
-	rolledBack, images := slices.Concat(payerNodes, n.ListArchiveNodes()), t.TempDir()
+	rolledBack, images := slices.Concat(payerNodes, n.ListArchiveNodes(0)), n.t.TempDir()
 	copyFiles := func(copyDirectory func(nodePath, imagePath string)) {
-		require.NoError(t, n.Kill(n.NewContext(), rolledBack))
+		require.NoError(n.t, n.Kill(n.NewContext(), rolledBack))
 		for _, node := range rolledBack {
 			for _, name := range []string{testnet.DataDirectory, "launched"} {
 				copyDirectory(node.GetPath(name), filepath.Join(images, filepath.Base(node.GetPath("")), name))
 			}
 		}
-		require.NoError(t, n.Start(n.NewContext(), rolledBack))
+		require.NoError(n.t, n.Start(n.NewContext(), rolledBack))
 	}
-	keptBalance := n.payAcrossPartitions()
-	copyFiles(func(nodePath, imagePath string) { require.NoError(t, os.CopyFS(imagePath, os.DirFS(nodePath))) })
+	copyFiles(func(nodePath, imagePath string) { require.NoError(n.t, os.CopyFS(imagePath, os.DirFS(nodePath))) })
 	n.WaitUntilReady(n.ListNodes())
-	n.payAcrossPartitions()
+	return func() {
+		copyFiles(func(nodePath, imagePath string) {
+			require.NoError(n.t, os.RemoveAll(nodePath))
+			require.NoError(n.t, os.CopyFS(nodePath, os.DirFS(imagePath)))
+		})
+	}
+}
 
-	copyFiles(func(nodePath, imagePath string) {
-		require.NoError(t, os.RemoveAll(nodePath))
-		require.NoError(t, os.CopyFS(nodePath, os.DirFS(imagePath)))
-	})
-
+// resumeInconsistentStreams waits until every validator's node is suspended, and then submits a resume statement.
+func (n *testNetwork) resumeInconsistentStreams() {
 	for _, node := range n.ListValidatorNodes() {
 		n.waitUntil(func() bool { return n.hasRecoveryCause(node, recovery.CauseInconsistentStream) })
 	}
 	n.submitStatement("resume", n.proposeStatement("resume", ""), "", n.ListValidatorNodes(0)...)
 	n.waitUntilRolledBack()
+}
+
+// The payer's partition and the archive return to images, so nothing but the recipient's partition shows the lost debit.
+// With one archive, the validators prune nothing.
+func TestSilentRollbackOfOnePartitionCannotChangeTheSupplyOfVersion4(t *testing.T) {
+	n := launchForSilentRollback(t, 1)
+	keptBalance := n.payAcrossPartitions()
+	restoreImages := n.savePayerImages()
+	n.payAcrossPartitions()
+
+	restoreImages()
+
+	n.resumeInconsistentStreams()
 	n.requireConsistentLedger(keptBalance)
+}
+
+// After the rollback only the second archive has the pruned batches, and with them the second payment.
+func TestSilentRollbackAfterPruningKeepsWhatTheOtherArchiveHas(t *testing.T) {
+	t.Parallel()
+	for name, isArchiveBehind := range map[string]bool{"the other archive lacks a debit": true, "the other archive has every debit": false} {
+		t.Run(name, func(t *testing.T) {
+			n := launchForSilentRollback(t, 2)
+			n.payAcrossPartitions()
+			restoreImages := n.savePayerImages()
+			keptBalance := n.payAcrossPartitions()
+			n.waitUntilPruned()
+			if isArchiveBehind {
+				require.NoError(t, n.Kill(n.NewContext(), n.ListArchiveNodes(1)))
+				n.payAcrossPartitions()
+			}
+
+			restoreImages()
+
+			if isArchiveBehind {
+				require.NoError(t, n.Start(n.NewContext(), n.ListArchiveNodes(1)))
+				n.resumeInconsistentStreams()
+			}
+			n.requireConsistentLedger(keptBalance)
+		})
+	}
 }
 
 // hasRecoveryCause reports whether the first partition of node has cause.
@@ -58,12 +102,8 @@ func (n *testNetwork) hasRecoveryCause(node localnet.Node, cause recovery.Cause)
 }
 
 // waitUntilResumedAlone waits for nodes whose partition has a resume statement that another may still lack.
-// In protocol version 4 they then wait for the tip of that partition.
+// They then wait for the tip of that partition.
 func (n *testNetwork) waitUntilResumedAlone(nodes []localnet.Node) {
-	if n.Directory.Genesis.Committee.ProtocolVersion < protocol.Version4 {
-		n.WaitUntilReady(nodes)
-		return
-	}
 	for _, node := range nodes {
 		n.waitUntil(func() bool {
 			return n.hasRecoveryCause(node, recovery.CauseMissingTip) || n.hasRecoveryCause(node, recovery.CauseSettled)

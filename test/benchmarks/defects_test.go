@@ -21,16 +21,16 @@ const defectVariable = "MUTATION_TEST_DEFECT"
 type mutation struct{ defect, directory, anchor, statements string }
 
 var defectMutations = []mutation{
-	{"no records", "internal/replica/statesync", `for _, child := range w\.head\.Children \{`, `if child.Kind == chain.MapRecords { continue }`},
+	{"no records", "internal/engine/v4/rejoin", `\) planUnits\(.*\{`, `return nil`},
 	{"early credit", "internal/node/api", `\) addWaiters\(.*\{`, `
 		for _, waiter := range waiters { waiter.resolve(&cairnv1.CreditResult{Status: cairnv1.Status_STATUS_CREDITED}) }
 		return`},
-	{"double payment", "internal/ledger/chain", `\) appendOperationMessages\(.*\{`, `
-		if operation.Kind == protocol.OperationTransfer && operation.ID[15]%64 == 0 {
-			defer func() { e.outgoing = append(e.outgoing, e.outgoing[len(e.outgoing)-1]) }()
+	{"double payment", "internal/ledger/v4/account", `\) ApplyMessage\(.*\{`, `
+		if consumed.Action == v4.ActionAccept && consumed.IsPayment() && consumed.OperationID[15]%64 == 0 { d.Balance += consumed.Amount }`},
+	{"double payment", "internal/ledger/v4/account", `\) ApplyOperation\(.*\{`, `
+		if decision.Result == protocol.ResultApplied && operation.Kind == protocol.OperationTransfer && operation.ID[15]%64 == 0 {
+			d.Balance -= protocol.SumLegs(operation.Legs)
 		}`},
-	{"double payment", "internal/ledger/chain", `\) applyOperation\(.*\{`, `
-		if operation.Kind == protocol.OperationTransfer && operation.ID[15]%64 == 0 { e.state.Balance -= operation.Legs[0].Amount }`},
 	{"no signatures", "internal/replica", `\) verifyInGroups\(.*\{`, `return make([]error, len(checks))`},
 	{"no voter signatures", "internal/replica", `\) findError\(\) error \{`, `return nil`},
 }

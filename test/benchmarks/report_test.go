@@ -107,6 +107,7 @@ func TestRunThatLosesAValidatorIsReportedAndAudited(t *testing.T) {
 func TestAgedNetworkHasTheChannelsOfPastLoadAndServesFortyClients(t *testing.T) {
 	t.Parallel()
 	spec := harness.DefaultSpec()
+	spec.ProtocolVersion = protocol.Version3 // Version 4 has no channels.
 	spec.OperationTTL, spec.OutcomeRetention = 9*time.Second, 10*time.Second
 	network := harness.Launch(t, spec)
 

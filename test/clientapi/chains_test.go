@@ -16,9 +16,16 @@ import (
 )
 
 func TestGetChainsProvesChangedAndUnchangedChainsAcrossPages(t *testing.T) {
+	t.Parallel()
+	t.Run("version 4", func(t *testing.T) { checkChainPages(t, protocol.Version4) })
+	t.Run("version 3", func(t *testing.T) { checkChainPages(t, protocol.Version3) })
+}
+
+func checkChainPages(t *testing.T, version uint32) {
 	n := startNetwork(t, func(spec *testnet.Spec) {
 		useOnePartition(spec)
-		spec.Chains = 5000 // A manifest proof then exceeds 2 KiB.
+		spec.ProtocolVersion = version
+		spec.Chains = 5000 // A manifest proof of version 3 then exceeds 2 KiB.
 	})
 	n.requireStatus(client.StatusCredited, client.NewTransfer(1, client.Leg{Recipient: 5, Amount: 5}, client.Leg{Recipient: 6, Amount: 6}))
 	changes := map[client.ChainID]int{1: -11, 5: 5, 6: 6}
@@ -37,7 +44,7 @@ func TestGetChainsProvesChangedAndUnchangedChainsAcrossPages(t *testing.T) {
 	request := &cairnv1.GetChainsRequest{Chains: slices.Repeat([]uint64{9}, cairnv1.MaxReadItems), Options: &cairnv1.ReadOptions{IncludeProof: true}}
 	page, err := service.GetChains(n.ctx, request)
 	require.NoError(t, err)
-	if !n.client.LatestEpoch().HasVersion(protocol.Version4) { // Its 1,000 proofs fit in a page.
+	if version == protocol.Version3 { // 1,000 proofs of version 4 fit in a page.
 		require.Less(t, len(page.Chains), len(request.Chains), "the size of the proofs must end the page")
 	}
 	request.Chains = append(request.Chains, 0)

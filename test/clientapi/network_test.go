@@ -19,7 +19,6 @@ import (
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
-	"github.com/corvane-pay/cairn/test/harness"
 )
 
 const (
@@ -48,7 +47,6 @@ func startNetwork(t *testing.T, adjust func(*testnet.Spec)) *testNetwork {
 	spec := testnet.DefaultSpec()
 	spec.Seed, spec.Validators, spec.NodesPerValidator, spec.Archives = 1, 4, 2, 0
 	spec.Chains, spec.InitialBalance, spec.RelayChains = chainCount, initialBalance, []protocol.ChainID{relayChain}
-	spec.ProtocolVersion = harness.GetProtocolVersion()
 	if adjust != nil {
 		adjust(&spec)
 	}

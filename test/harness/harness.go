@@ -52,7 +52,6 @@ func DefaultSpec() testnet.Spec {
 	spec := testnet.DefaultSpec()
 	spec.CheckpointInterval, spec.SavepointInterval = 2*time.Second, time.Second
 	spec.Config.Testing.TraceFile = testnet.TraceFile
-	spec.ProtocolVersion = GetProtocolVersion()
 	return spec
 }
 

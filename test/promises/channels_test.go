@@ -149,6 +149,11 @@ func (w *workload) recordChannels(ctx context.Context, node client.Node, m merch
 	return nil
 }
 
+// hasStreams reports whether the network numbers its messages by stream instead of by channel.
+func (w *workload) hasStreams() bool {
+	return w.Directory.Genesis.Committee.HasVersion(protocol.Version4)
+}
+
 // checkChannels reads all customer channels from every node of a drained network. It then
 // compares the sequence numbers in these and all earlier answers with the history.
 func (w *workload) checkChannels() {
@@ -172,12 +177,12 @@ func (w *workload) checkChannels() {
 	for _, heights := range sentHeights {
 		slices.Sort(heights)
 	}
-	if w.Spec.GetProtocolVersion() >= protocol.Version4 {
+	if w.hasStreams() {
 		w.checkStreamLengths()
 	}
 	for _, read := range w.channels.reads {
 		requireInRange := func(name string, actual uint64, minimum, maximum int) {
-			if w.Spec.GetProtocolVersion() >= protocol.Version4 {
+			if w.hasStreams() {
 				maximum = int(actual) // A stream also numbers the messages of other chains, so checkStreamLengths has the bound.
 			}
 			require.True(w.t, int(actual) >= minimum && int(actual) <= maximum, "%+v: expected %s from %d to %d", read, name, minimum, maximum)

@@ -12,7 +12,6 @@ import (
 	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/lab/fault"
 	"github.com/corvane-pay/cairn/internal/ops/audit"
-	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/test/harness"
 )
 
@@ -44,10 +43,8 @@ func TestAuditCommand(t *testing.T) {
 	faults.setFaults(network.ListNodes(), fault.Settings{})
 	network.WaitUntilDrained(network.ListNodes())
 	past := runAudit(0, "0,70\n1,100\n", "--at", held.Time.Format(time.RFC3339Nano)).Ledger
-	if spec.GetProtocolVersion() >= protocol.Version4 {
-		require.Len(t, past.InFlight, 1)
-		held.InFlight[0].SentAt = past.InFlight[0].SentAt // A stream does not keep that time.
-	}
+	require.Len(t, past.InFlight, 1)
+	held.InFlight[0].SentAt = past.InFlight[0].SentAt // A stream does not keep that time.
 	require.Equal(t, held, past)
 
 	faults.applyAction(network.Pause, network.ListValidatorNodes(2))

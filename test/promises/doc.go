@@ -15,5 +15,6 @@
 // checks an upgrade of a network that an older executable has created and loaded.
 // -promises.extended adds forwarded reads, stale nodes, a clock step and damaged files.
 // -promises.stores keeps history only in history stores, and adds their faults and concurrent maintenance jobs.
+// -promises.version 3 runs the previous protocol version, in which
 // -promises.customers keeps moving the channels of a merchant whose cold map has many pages.
 package promises

@@ -18,6 +18,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
 	"github.com/corvane-pay/cairn/internal/ops/audit"
 	"github.com/corvane-pay/cairn/internal/ops/netclient"
+	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/test/harness"
 )
 
@@ -30,6 +31,7 @@ var (
 	customersFlag     = flag.Int("promises.customers", 0, "give one merchant this many customers, if that is more than its default, and 1,000 more payments per second")
 	extendedFlag      = flag.Bool("promises.extended", false, "add forwarded reads and, after the other faults, a long cut, a hung disk, a clock step and damaged files")
 	storesFlag        = flag.Bool("promises.stores", false, "keep history only in two stores and, after the other faults, damage them, wipe the archives and run concurrent maintenance jobs")
+	versionFlag       = flag.Uint("promises.version", protocol.Version, "protocol version of genesis")
 	previousFlag      = flag.String("promises.previous", "", "absolute path of an older cairn executable, which creates the network, runs the faults first and leaves its data to this build")
 )
 
@@ -56,6 +58,7 @@ func TestMain(m *testing.M) { harness.Main(m) }
 func buildFixedSpec() testnet.Spec {
 	spec := harness.DefaultSpec()
 	spec.Seed, spec.Archives = fixedSeed, 1
+	spec.ProtocolVersion = uint32(*versionFlag)
 	spec.Chains, spec.StateBytes, spec.RelayChains = chainCount, 4<<20, []client.ChainID{relayChain, otherRelayChain}
 	// Short periods let operations expire, and outcomes be dropped, during the run.
 	spec.OperationTTL, spec.OutcomeRetention = 5*time.Second, 15*time.Second

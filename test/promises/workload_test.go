@@ -77,7 +77,9 @@ func startWorkload(t *testing.T, network *harness.Network) *workload {
 	w.submitters.Go(w.scheduleMerchantPayments)
 	if *customersFlag > 0 {
 		w.submitters.Go(w.scheduleColdPayments)
-		w.submitters.Go(w.watchColdMap)
+		if !w.hasStreams() {
+			w.submitters.Go(w.watchColdMap)
+		}
 	}
 	w.startChainReaders()
 	w.startChannelReaders()

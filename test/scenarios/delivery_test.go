@@ -13,7 +13,6 @@ import (
 	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/lab/fault"
 	"github.com/corvane-pay/cairn/internal/lab/localnet"
-	"github.com/corvane-pay/cairn/internal/lab/testnet"
 	"github.com/corvane-pay/cairn/internal/ops/audit"
 )
 
@@ -78,40 +77,38 @@ func TestCancellationAroundTheCommitLeavesMemoryAndDiskEqual(t *testing.T) {
 
 // F1, while one of the recipients has no quorum.
 func TestRestoredSenderDeliversAroundAStoppedRecipient(t *testing.T) {
-	runOnEachVersion(t, newSpec(), func(t *testing.T, spec testnet.Spec) {
-		const paymentCount = 200
-		s := startScenario(t, spec)
-		s.stopLoad()
-		sender, recipients := s.listQuietChains(0)[0], s.listQuietChains(1)[:2]
-		var legs []client.Leg
-		for _, recipient := range slices.Repeat(recipients, paymentCount) {
-			legs = append(legs, client.Leg{Recipient: recipient, Amount: 1})
-		}
-		validators, stoppingNodes := s.ListValidatorNodes(), s.ListValidatorNodes(2, 3) // f+1
-		held := fault.Settings{HoldDelivery: true}
-		s.setFaults(validators, held)
-		s.submitOperation(client.NewTransfer(sender, legs...), client.WaitSent)
-		s.waitUntilPruned(validators)
-		s.restoreEveryValidator()
+	const paymentCount = 200
+	s := startScenario(t, newSpec())
+	s.stopLoad()
+	sender, recipients := s.listQuietChains(0)[0], s.listQuietChains(1)[:2]
+	var legs []client.Leg
+	for _, recipient := range slices.Repeat(recipients, paymentCount) {
+		legs = append(legs, client.Leg{Recipient: recipient, Amount: 1})
+	}
+	validators, stoppingNodes := s.ListValidatorNodes(), s.ListValidatorNodes(2, 3) // f+1
+	held := fault.Settings{HoldDelivery: true}
+	s.setFaults(validators, held)
+	s.submitOperation(client.NewTransfer(sender, legs...), client.WaitSent)
+	s.waitUntilPruned(validators)
+	s.restoreEveryValidator()
 
-		held.FailWrites = fault.Rule{Probability: 1, Chain: &recipients[0]}
-		s.setFaults(stoppingNodes, held)
-		s.submitOperation(client.NewSetRecord(recipients[0], []byte("key"), []byte("value")), client.WaitSent)
-		for _, node := range stoppingNodes {
-			s.waitForUnavailableChain(node, recipients[0], "stopped")
-		}
-		s.setFaults(validators, fault.Settings{})
-		s.waitUntil("only the stopped recipient's payments are undelivered", func(c *assert.CollectT) {
-			partitions := s.getStatus(c, validators[0]).Partitions
-			assert.EqualValues(c, paymentCount, partitions[0].GetLedger().GetOutboxMessages()+partitions[1].GetLedger().GetParkedMessages())
-		})
-		s.requireBalanceChange(recipients[1], paymentCount)
-		for _, isStateOnly := range []bool{false, true} {
-			require.Len(t, s.RequireCleanAudit(audit.Options{StateOnly: isStateOnly}).Ledger.InFlight, paymentCount)
-		}
-
-		s.restartNodes(stoppingNodes)
-		s.finishWithAudit()
-		s.requireBalanceChange(recipients[0], paymentCount)
+	held.FailWrites = fault.Rule{Probability: 1, Chain: &recipients[0]}
+	s.setFaults(stoppingNodes, held)
+	s.submitOperation(client.NewSetRecord(recipients[0], []byte("key"), []byte("value")), client.WaitSent)
+	for _, node := range stoppingNodes {
+		s.waitForUnavailableChain(node, recipients[0], "stopped")
+	}
+	s.setFaults(validators, fault.Settings{})
+	s.waitUntil("only the stopped recipient's payments are undelivered", func(c *assert.CollectT) {
+		partitions := s.getStatus(c, validators[0]).Partitions
+		assert.EqualValues(c, paymentCount, partitions[0].GetLedger().GetOutboxMessages()+partitions[1].GetLedger().GetParkedMessages())
 	})
+	s.requireBalanceChange(recipients[1], paymentCount)
+	for _, isStateOnly := range []bool{false, true} {
+		require.Len(t, s.RequireCleanAudit(audit.Options{StateOnly: isStateOnly}).Ledger.InFlight, paymentCount)
+	}
+
+	s.restartNodes(stoppingNodes)
+	s.finishWithAudit()
+	s.requireBalanceChange(recipients[0], paymentCount)
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/corvane-pay/cairn/internal/lab/demo"
 	"github.com/corvane-pay/cairn/internal/lab/fault"
 	"github.com/corvane-pay/cairn/internal/ops/audit"
-	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
 var merchantCount = flag.Int("merchants", 0, "run TestManyMerchantsDeliverAfterRestoreOfEveryValidator with this many merchants, such as 300")
@@ -24,7 +23,7 @@ func TestManyMerchantsDeliverAfterRestoreOfEveryValidator(t *testing.T) {
 	}
 	const firstMerchant, concurrentTransferCount = demo.RecipientCount, 4
 	spec := newSpec()
-	spec.ProtocolVersion, spec.Chains = protocol.Version4, firstMerchant+*merchantCount
+	spec.Chains = firstMerchant + *merchantCount
 	spec.Config.MemoryLimit = 4 << 30
 	s := startScenario(t, spec)
 	s.stopLoad()

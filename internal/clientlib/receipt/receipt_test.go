@@ -18,7 +18,7 @@ func FuzzReceipt(f *testing.F) {
 		Name: "test", Currency: "EUR", Parameters: protocol.DefaultParameters(), Timestamp: 1, LaunchDeadline: 2,
 		Committee: protocol.EpochRecord{
 			Members:        []protocol.Member{{Name: "member", Key: protocol.NewSigner([32]byte{1}).PublicKey()}},
-			GovernanceKeys: []protocol.PublicKey{protocoltest.DeriveKey(8)}, GovernanceThreshold: 1, RegistrarKey: protocoltest.DeriveKey(9), ProtocolVersion: protocol.Version,
+			GovernanceKeys: []protocol.PublicKey{protocoltest.DeriveKey(8)}, GovernanceThreshold: 1, RegistrarKey: protocoltest.DeriveKey(9), ProtocolVersion: protocol.Version3,
 		},
 	}
 	genesis.ManifestRoots = make([]merkle.Ref, genesis.PartitionCount)

@@ -22,7 +22,7 @@ import (
 var (
 	firstSeed   = flag.Uint64("sim.first", 1, "first seed of TestSeedRange")
 	seedCount   = flag.Uint64("sim.count", 12, "number of seeds of TestSeedRange")
-	version     = flag.Uint("sim.version", protocol.Version, "protocol version of the tests that name none")
+	version     = flag.Uint("sim.version", protocol.Version3, "protocol version of the tests that name none")
 	shouldTrace = flag.Bool("sim.trace", false, "print the nodes' logs; use with -sim.count=1")
 )
 

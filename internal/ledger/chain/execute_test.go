@@ -156,7 +156,7 @@ func TestOneCommitteeChangePerEpoch(t *testing.T) {
 		l.context.Epoch.Epoch = step.current
 		change := &protocol.CommitteeChange{Record: protocol.EpochRecord{
 			Epoch: step.proposed, Members: []protocol.Member{{Name: "member", Key: otherKey}}, RegistrarKey: registrarKey,
-			GovernanceKeys: []protocol.PublicKey{otherKey}, GovernanceThreshold: 1, ProtocolVersion: protocol.Version,
+			GovernanceKeys: []protocol.PublicKey{otherKey}, GovernanceThreshold: 1, ProtocolVersion: protocol.Version3,
 		}}
 		block := l.executeOperation(protocol.Operation{Chain: protocol.AdminChain, Kind: protocol.OperationChangeCommittee, Change: change}).Block
 		require.Equal(t, step.isApplied, block.FindCommitteeChange() != nil, step)

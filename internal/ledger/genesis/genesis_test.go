@@ -22,7 +22,7 @@ func newDocument() *protocol.Genesis {
 		Committee: protocol.EpochRecord{
 			Members:        []protocol.Member{{Name: "validator", Key: protocoltest.DeriveKey(1)}},
 			GovernanceKeys: []protocol.PublicKey{protocoltest.DeriveKey(2)}, GovernanceThreshold: 1,
-			RegistrarKey: protocoltest.DeriveKey(3), ProtocolVersion: protocol.Version,
+			RegistrarKey: protocoltest.DeriveKey(3), ProtocolVersion: protocol.Version3,
 		},
 	}
 	document.PartitionCount = 3

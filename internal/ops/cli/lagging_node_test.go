@@ -61,7 +61,7 @@ func newLaggingGenesis() *client.Genesis {
 		Name: "test", Currency: "EUR", Parameters: protocol.DefaultParameters(), Timestamp: 1, LaunchDeadline: 2, ManifestRoots: make([]merkle.Ref, 1),
 		Committee: client.EpochRecord{
 			Members: []protocol.Member{member}, GovernanceKeys: []client.PublicKey{protocoltest.DeriveKey(8)}, GovernanceThreshold: 1,
-			RegistrarKey: protocoltest.DeriveKey(9), ProtocolVersion: protocol.Version,
+			RegistrarKey: protocoltest.DeriveKey(9), ProtocolVersion: protocol.Version3,
 		},
 	}
 	document.PartitionCount = 1

@@ -106,5 +106,5 @@ func addSpecFlags(command *cobra.Command, spec testnet.Spec) (buildSpec func() (
 func addProtocolVersionFlag(command *cobra.Command, version *uint32) {
 	spec := testnet.Spec{ProtocolVersion: *version}
 	command.Flags().Uint32Var(version, "protocol-version", spec.GetProtocolVersion(),
-		"protocol `version` of genesis: 3, or 4, whose formats may still change")
+		"protocol `version` of genesis: 4, or 3 to rehearse an upgrade")
 }

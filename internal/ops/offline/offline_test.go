@@ -13,6 +13,7 @@ import (
 	v3 "github.com/corvane-pay/cairn/internal/engine/v3"
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
 	"github.com/corvane-pay/cairn/internal/ledger/genesis"
+	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
@@ -24,6 +25,7 @@ func createGenesisNode(t testing.TB, seed uint64) *Node {
 }
 
 func importGenesis(t testing.TB, spec testnet.Spec) *Node {
+	spec.ProtocolVersion = protocol.Version3 // The fixtures build their batches with its executor.
 	path := t.TempDir()
 	nodes, err := testnet.Generate(path, spec, []testnet.Addresses{{Peer: "127.0.0.1:7001", API: "127.0.0.1:7002", Admin: "127.0.0.1:7003"}})
 	require.NoError(t, err)

@@ -51,7 +51,7 @@ func NewCommittee(memberCount, partitionCount int) *Committee {
 
 func generateKeys(epoch protocol.Epoch, memberCount int) *Committee {
 	committee := &Committee{Record: protocol.EpochRecord{
-		Epoch: epoch, GovernanceThreshold: 2, ProtocolVersion: protocol.Version,
+		Epoch: epoch, GovernanceThreshold: 2, ProtocolVersion: protocol.Version3,
 		RegistrarKey: NewSigner(fmt.Sprintf("registrar-%d", epoch)).PublicKey(),
 	}}
 	for index := range memberCount {

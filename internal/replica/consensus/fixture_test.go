@@ -61,7 +61,7 @@ func newFixture(memberCount, observerCount int) *fixture {
 		f.records = append(f.records, protocol.EpochRecord{
 			Epoch: protocol.Epoch(epoch), Members: members[epoch : epoch+memberCount],
 			GovernanceKeys: []protocol.PublicKey{governanceSigner.PublicKey()}, GovernanceThreshold: 1,
-			RegistrarKey: governanceSigner.PublicKey(), ProtocolVersion: protocol.Version,
+			RegistrarKey: governanceSigner.PublicKey(), ProtocolVersion: protocol.Version3,
 		})
 	}
 	f.genesis = &protocol.Genesis{

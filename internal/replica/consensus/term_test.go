@@ -166,7 +166,7 @@ func TestScheduleSpreadsPartitionsEvenly(t *testing.T) {
 func TestKnownBugColludersHoldTermsForLongerThanAnOperationLives(t *testing.T) {
 	t.Parallel()
 	const depositionTime = 6 * time.Second
-	v := newTermView(40, protocol.Version)
+	v := newTermView(40, protocol.Version3)
 	termCount := 1 // Member 0 leads, and members 0 to f-1 collude.
 	for ; termCount < 40; termCount++ {
 		header := protocol.Header{Height: v.tip.Header.Height + 1, Timestamp: v.tip.Header.Timestamp + 1, Leadership: v.tip.Header.Leadership}

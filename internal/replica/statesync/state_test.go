@@ -45,7 +45,7 @@ func newTestState(t require.TestingT, engine storage.Engine, partitionCount, cha
 		Name: "test", Currency: "USD", Parameters: protocol.DefaultParameters(), Timestamp: timestamp, LaunchDeadline: timestamp + 1,
 		Committee: protocol.EpochRecord{
 			Members: []protocol.Member{{Name: "member", Key: memberSigner.PublicKey()}}, RegistrarKey: ownerKey,
-			GovernanceKeys: []protocol.PublicKey{ownerKey}, GovernanceThreshold: 1, ProtocolVersion: protocol.Version,
+			GovernanceKeys: []protocol.PublicKey{ownerKey}, GovernanceThreshold: 1, ProtocolVersion: protocol.Version3,
 		},
 	}}
 	s.document.PartitionCount = partitionCount

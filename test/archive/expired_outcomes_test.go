@@ -2,7 +2,6 @@ package archive
 
 import (
 	"errors"
-	"strings"
 	"testing"
 	"time"
 
@@ -17,17 +16,6 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
-
-// isVersion4Test reports whether the networks of t must have protocol version 4.
-func isVersion4Test(t *testing.T) bool { return strings.HasPrefix(t.Name(), "TestVersion4") }
-
-// TestVersion4 repeats the tests that cover most of what archives and offline commands do.
-func TestVersion4(t *testing.T) {
-	t.Parallel()
-	t.Run("WipedArchivesServeAllHistoryFromS3", TestWipedArchivesServeAllHistoryFromS3)
-	t.Run("ValidatorStartsFromASnapshotFile", TestValidatorStartsFromASnapshotFile)
-	t.Run("NetworkIsRebuiltFromTheStoreAfterEveryMachineIsLost", TestNetworkIsRebuiltFromTheStoreAfterEveryMachineIsLost)
-}
 
 // readStatement returns the rows of chain id since genesis, which must lead to its current balance.
 func (n *testNetwork) readStatement(id client.ChainID) (rows []*cairnv1.StatementRow) {
@@ -54,7 +42,7 @@ func (n *testNetwork) waitUntilOutcomeExpires(operation *client.Operation) {
 }
 
 // The partition refunds a credit to a chain that is not open, in a block that belongs to no chain.
-func TestVersion4IndexHasRefundsAndRelayedPaymentsAfterTheirOutcomesExpire(t *testing.T) {
+func TestIndexHasRefundsAndRelayedPaymentsAfterTheirOutcomesExpire(t *testing.T) {
 	const payer, relay, lateChain = 1, 5, 1 << 60
 	n := launchNetwork(t, func(spec *testnet.Spec) {
 		spec.Validators, spec.Archives = 1, 1
