@@ -4,7 +4,7 @@ Each entry records one decision: the problem, the options with their figures, an
 so its figures and paths can be out of date. The [manual](../docs/internals/architecture.md) describes the present, and
 [Performance](../docs/performance.md) has the current figures. [bugs/](bugs/) has one entry for each bug, fixed or open.
 
-An entry without a note applies to every protocol version. The code of versions 1 to 3 is frozen, and version 3 is still the default.
+An entry without a note applies to every protocol version. The code of versions 1 to 3 is frozen, and a new network starts with version 4.
 
 ## Protocol version 4
 

@@ -70,12 +70,6 @@ func hasQuorumStartedWithStep(committee *protocol.EpochRecord, startOffsets map[
 	return step > 0 && countConfirmingMembers(committee, startOffsets, step, own) >= committee.Quorum()
 }
 
-// isStepForcedByEarlierRelease reports whether f+1 members of an earlier release have taken step, which leaves the old time without a quorum.
-// If a step of at most half of operationTTL is wrong, clients' operations stay valid. A correct step that is larger stops them anyway.
-func isStepForcedByEarlierRelease(committee *protocol.EpochRecord, offsets map[peer.Process]time.Duration, step, operationTTL time.Duration) bool {
-	return step <= operationTTL/2 && countConfirmingMembers(committee, offsets, step, nil) > committee.FaultLimit()
-}
-
 // countConfirmingMembers counts the members whose offsets confirm step, and own if it is not nil.
 func countConfirmingMembers(committee *protocol.EpochRecord, offsets map[peer.Process]time.Duration, step time.Duration, own *protocol.PublicKey) int {
 	confirming := map[protocol.PublicKey]bool{}
@@ -155,9 +149,7 @@ func (n *node) watchClock(ctx context.Context) error {
 				own = new(n.signer.PublicKey())
 			}
 			return witnesses.isStepConfirmed(committee, n.measureClockOffsets(ctx, (*peer.Transport).MeasureClockOffsets, selectAll), step) ||
-				step > 0 && hasQuorumStartedWithStep(committee, n.measureClockOffsets(ctx, (*peer.Transport).MeasureStartClockOffsets, selectAll), step, own) ||
-				isStepForcedByEarlierRelease(committee,
-					n.measureClockOffsets(ctx, (*peer.Transport).MeasureEarlierReleaseClockOffsets, selectAll), step, n.genesis.OperationTTL)
+				step > 0 && hasQuorumStartedWithStep(committee, n.measureClockOffsets(ctx, (*peer.Transport).MeasureStartClockOffsets, selectAll), step, own)
 		}
 		if step := n.clock.FollowWallClock(n.faults.Settings().WallClockOffset, isConfirmed); step != 0 {
 			stepErr = fmt.Errorf("ignoring a step of the system clock by %s that the other validators do not confirm: "+

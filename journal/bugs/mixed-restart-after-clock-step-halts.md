@@ -21,3 +21,5 @@ with or without the restarts, until a quorum has restarted.
 
 **Why no rule can fix that.** Every quorum then has a member on f5c4ce1, which votes only for timestamps near its stepped clock. So the upgraded members
 can either certify that time or nothing. They cannot tell a correct step from a wrong one, and a wrong certified time cannot be undone, while the halt can.
+
+**Removed.** A node of f5c4ce1 can no longer run beside this build, so the fix, its tests and the open case are gone.

@@ -3,7 +3,6 @@ package peer
 import (
 	"context"
 	"encoding/binary"
-	"maps"
 	"math/rand/v2"
 	"net"
 	"sync"
@@ -16,9 +15,9 @@ import (
 const (
 	pingBytes = 8
 	pongBytes = pingBytes + 8
-	// startClockPrefix, as the upper half of an ID, asks for Config.GetStartClock. Earlier releases have only one clock.
+	// startClockPrefix, as the upper half of an ID, asks for Config.GetStartClock.
 	startClockPrefix = 0x5354434b
-	// agreedClockPrefix asks for Config.Now, plus agreedClockOffset if Config.IsClockAgreed, or else minus it. Earlier releases do neither.
+	// agreedClockPrefix asks for Config.Now, plus agreedClockOffset if Config.IsClockAgreed, or else minus it.
 	agreedClockPrefix = 0x4147434b
 	agreedClockOffset = 100 * 365 * 24 * time.Hour
 )
@@ -70,7 +69,7 @@ func (t *Transport) MeasureStartClockOffsets(ctx context.Context, isSelected fun
 	return t.measureOffsets(ctx, isSelected, startClockPrefix)
 }
 
-// MeasureAgreedClockOffsets is MeasureClockOffsets for the peers whose Config.IsClockAgreed is true. Earlier releases never count.
+// MeasureAgreedClockOffsets is MeasureClockOffsets for the peers whose Config.IsClockAgreed is true.
 func (t *Transport) MeasureAgreedClockOffsets(ctx context.Context, isSelected func(Process) bool) map[Process]time.Duration {
 	offsets := map[Process]time.Duration{}
 	for process, offset := range t.measureOffsets(ctx, isSelected, agreedClockPrefix) {
@@ -78,13 +77,6 @@ func (t *Transport) MeasureAgreedClockOffsets(ctx context.Context, isSelected fu
 			offsets[process] = offset - agreedClockOffset
 		}
 	}
-	return offsets
-}
-
-// MeasureEarlierReleaseClockOffsets is MeasureClockOffsets for the peers of earlier releases, which adopt no other clock at their start.
-func (t *Transport) MeasureEarlierReleaseClockOffsets(ctx context.Context, isSelected func(Process) bool) map[Process]time.Duration {
-	offsets := t.measureOffsets(ctx, isSelected, agreedClockPrefix)
-	maps.DeleteFunc(offsets, func(_ Process, offset time.Duration) bool { return offset.Abs() > agreedClockOffset/2 })
 	return offsets
 }
 

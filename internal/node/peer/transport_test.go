@@ -240,18 +240,16 @@ func TestClockWithoutAQuorumIsNotOfferedForAdoption(t *testing.T) {
 		offset, isMeasured := observer.MeasureAgreedClockOffsets(t.Context(), func(Process) bool { return true })[Process{behind.entry.Key, behind.self.incarnation}]
 		require.Equal(t, isAgreed, isMeasured)
 		require.Equal(t, isAgreed, offset < 0)
-		require.Empty(t, observer.MeasureEarlierReleaseClockOffsets(t.Context(), func(Process) bool { return true }))
 	}
 }
 
-// Without IsClockAgreed, a node answers every ping with its time, as earlier releases do.
-func TestClockOfAnEarlierReleaseIsNotOfferedForAdoption(t *testing.T) {
-	observer, earlier := startPair(t)
-	sendUntilReceived(t, earlier, observer)
+// Without IsClockAgreed, a node answers every ping with its time.
+func TestClockWithoutAnAgreementCheckIsNotOfferedForAdoption(t *testing.T) {
+	observer, other := startPair(t)
+	sendUntilReceived(t, other, observer)
 	isSelected := func(Process) bool { return true }
 	require.Len(t, observer.MeasureClockOffsets(t.Context(), isSelected), 1)
 	require.Empty(t, observer.MeasureAgreedClockOffsets(t.Context(), isSelected))
-	require.Len(t, observer.MeasureEarlierReleaseClockOffsets(t.Context(), isSelected), 1)
 }
 
 func TestNodeWithOneAddressLearnsTheOthers(t *testing.T) {

@@ -22,7 +22,7 @@ func (s *Survey) CountVotersAtHeight(partition protocol.PartitionID, height prot
 	return len(voters)
 }
 
-// hasOtherCommittee reports false for a node of an earlier release, which names no committee.
+// hasOtherCommittee reports false for a node that names no committee.
 func (s *Survey) hasOtherCommittee(status *cairnv1.PartitionStatus) bool {
 	return status.CommitteeFingerprint != "" && status.CommitteeFingerprint != s.Committee.ComputeFingerprint().String()
 }

@@ -104,16 +104,7 @@ func (s *Survey) findOwnTimeWarning(key protocol.PublicKey) (own string) {
 
 // lacksVersion reports whether a node has answered with a build that would stop at next.
 func lacksVersion(report *NodeReport, next *protocol.EpochRecord) bool {
-	return report.Status != nil && inferMaxVersion(report.Status) < next.ProtocolVersion
-}
-
-// inferMaxVersion also covers the releases that report no version. Of those, only the one with Version2 reports a disk size and intact ranges.
-func inferMaxVersion(status *cairnv1.NodeStatus) uint32 {
-	hasIntactRanges := func(partition *cairnv1.PartitionStatus) bool { return len(partition.GetLog().GetIntactRanges()) > 0 }
-	if status.DiskSizeBytes > 0 || slices.ContainsFunc(status.Partitions, hasIntactRanges) {
-		return cmp.Or(status.MaxProtocolVersion, protocol.Version2)
-	}
-	return cmp.Or(status.MaxProtocolVersion, protocol.Version1)
+	return report.Status != nil && report.Status.MaxProtocolVersion < next.ProtocolVersion
 }
 
 // describeOutdatedMembers returns a clause that names the members of next for which lacksVersion holds, or "".

@@ -80,21 +80,15 @@ func TestSuccessorNeedsAQuorumOfVotersForEveryChain(t *testing.T) {
 
 func TestSuccessorNeedsAQuorumThatKnowsItsProtocolVersion(t *testing.T) {
 	survey := newHealthySurvey(4)
-	next := &protocol.EpochRecord{Epoch: 1, Members: survey.Committee.Members, ProtocolVersion: protocol.Version2}
-	require.NoError(t, survey.CheckSuccessor(next))
-	next.ProtocolVersion = protocol.Version3
-	for index := range next.Quorum() {
-		require.ErrorContains(t, survey.CheckSuccessor(next), "without protocol version 3: "+survey.Nodes[index].Node.Name)
-		survey.Nodes[index].Status.MaxProtocolVersion = protocol.Version3
+	next := &protocol.EpochRecord{Epoch: 1, Members: survey.Committee.Members, ProtocolVersion: protocol.Version3}
+	for _, report := range survey.Nodes {
+		report.Status.MaxProtocolVersion = protocol.Version3
 	}
 	require.NoError(t, survey.CheckSuccessor(next))
-}
-
-func TestBuildWithoutDiskSizeOrIntactRangesLacksVersion2(t *testing.T) {
-	survey := newHealthySurvey(4)
-	next := &protocol.EpochRecord{Epoch: 1, Members: survey.Committee.Members, ProtocolVersion: protocol.Version2}
-	getPartition(survey, 0).Log.IntactRanges, getPartition(survey, 1).Log.IntactRanges = nil, nil
-	require.ErrorContains(t, survey.CheckSuccessor(next), "without protocol version 2: node-0, node-1")
-	survey.Nodes[0].Status.DiskSizeBytes = 1
+	next.ProtocolVersion = protocol.Version4
+	for index := range next.Quorum() {
+		require.ErrorContains(t, survey.CheckSuccessor(next), "without protocol version 4: "+survey.Nodes[index].Node.Name)
+		survey.Nodes[index].Status.MaxProtocolVersion = protocol.Version4
+	}
 	require.NoError(t, survey.CheckSuccessor(next))
 }
