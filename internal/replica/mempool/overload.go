@@ -58,7 +58,8 @@ func (c *overloadController) getTargetDelay() time.Duration {
 
 // recordBatch notes a batch that completed count operations after delay. isBusy tells that others still wait.
 func (c *overloadController) recordBatch(now time.Time, count int, delay time.Duration, isBusy bool) {
-	const smoothingFactor = 8
+	// The average must follow a slowdown within overloadOnset, which can be as few as four batches.
+	const smoothingFactor = 4
 	if !c.busyTime.IsZero() {
 		c.batchPeriod += (min(now.Sub(c.busyTime), maxBatchPeriod) - c.batchPeriod) / smoothingFactor
 	}
