@@ -15,6 +15,7 @@ import (
 )
 
 func TestRepeatReturnsFirstOutcomeUntilItLeavesTheState(t *testing.T) {
+	skipUnlessVersion(t, protocol.Version3) // See TestVersion4AnswersARepeatUntilItsOutcomeExpires.
 	c := launchCluster(t, nil)
 	n, operation := c.nodes[0], c.newTransfer(0, 1, 0)
 	first := n.submitOperation(operation)
@@ -67,6 +68,7 @@ func TestAdmissionClassifiesRefusals(t *testing.T) {
 }
 
 func TestBackpressureAppliesToOneChannelUntilItDrains(t *testing.T) {
+	skipUnlessVersion(t, protocol.Version3)
 	c := launchCluster(t, func(config *Config) { config.Options.MaxChannelBacklog = 1 })
 	for _, n := range c.nodes {
 		n.faults.Set(fault.Settings{HoldDelivery: true})

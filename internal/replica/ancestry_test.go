@@ -73,7 +73,7 @@ func TestRestoreAfterCommitteeChangesNeedsNoQuorum(t *testing.T) {
 			c.RunFor(5 * time.Second)
 			payUntilSavepoint()
 			for test.isPivotCurrent && survivor.follower.applied.Header.Height < survivor.getLatestPivot().Height+earlierBatchCount {
-				require.NoError(t, survivor.submitOperation(c.newTransfer(2, 3, 0)).Err)
+				survivor.payWithoutCheckpoint(2, 3)
 			}
 			for range test.changeCount {
 				survivor.startNextEpoch()
@@ -219,6 +219,7 @@ func TestTrustRootThatNoPeerProvesIsReported(t *testing.T) {
 }
 
 func TestNewTrustRootExpeditesTheCheckpointsOfThePreviousEpoch(t *testing.T) {
+	skipUnlessVersion(t, protocol.Version3) // In version 4 the latest certificate proves every message.
 	for name, hasNewRoot := range map[string]bool{"new trust root": true, "genesis": false} {
 		t.Run(name, func(t *testing.T) {
 			c := launchCluster(t, nil, func(c *testCluster) { c.committee.Genesis.CheckpointInterval = time.Minute })

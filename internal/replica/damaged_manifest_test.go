@@ -9,10 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/ledger"
+	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
 func TestScrubRepairsAWrongManifestPage(t *testing.T) {
+	skipUnlessVersion(t, protocol.Version3) // See TestVersion4ScrubSavesDamagedRowsAndOutcomesFromMemory.
 	c := launchCluster(t, nil)
 	n, waitForRead := c.nodes[0], func(int) error { return nil }
 	require.NoError(t, n.submitOperation(c.newTransfer(0, 1, 0)).Err)

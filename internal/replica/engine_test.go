@@ -7,6 +7,7 @@ import (
 	v3 "github.com/corvane-pay/cairn/internal/engine/v3"
 	"github.com/corvane-pay/cairn/internal/ledger"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/formats"
 )
 
 // getLedger returns the open ledger of a node that runs protocol version 1, 2 or 3.
@@ -21,8 +22,11 @@ func (n *testNode) readDecodedBatch(height protocol.BatchHeight) (*protocol.Cert
 }
 
 func (n *testNode) readChainBlocks(height protocol.BatchHeight, id protocol.ChainID) (proofs []*protocol.BlockProof, err error) {
-	err = n.VisitBatch(height, func(certificate *protocol.Certificate, body []byte) (err error) {
-		proofs, err = protocol.ExtractChainBlocks(certificate, body, id)
+	err = n.VisitBatch(height, func(certificate *protocol.Certificate, body []byte) error {
+		index, err := formats.NewBlockIndex(n.network, certificate, body)
+		if err == nil {
+			proofs = index.ProveChainBlocks(id)
+		}
 		return err
 	})
 	return proofs, err

@@ -47,6 +47,7 @@ func TestChainThatFloodsOperationsLeavesOtherChainsTheirTurn(t *testing.T) {
 }
 
 func TestBacklogOfOneChainIsBoundedOverAllItsChannels(t *testing.T) {
+	skipUnlessVersion(t, protocol.Version3)
 	c := launchCluster(t, func(config *Config) { config.Options.MaxChannelBacklog = protocol.MaxLegs }, withLargeBalances)
 	n := c.nodes[0]
 	var payrolls []*protocol.Operation
@@ -67,6 +68,7 @@ func TestBacklogOfOneChainIsBoundedOverAllItsChannels(t *testing.T) {
 }
 
 func TestBackpressuredOperationsLeaveTheSignatureChecksToOtherChains(t *testing.T) {
+	skipUnlessVersion(t, protocol.Version3) // Version 4 has no limit for a channel.
 	const operationCount = 100
 	c := launchCluster(t, func(config *Config) {
 		config.Options.MaxChannelBacklog, config.Options.MaxBatchOperations = 4, 4

@@ -6,10 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/ledger"
-	"github.com/corvane-pay/cairn/internal/node/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/protocol/codec"
-	"github.com/corvane-pay/cairn/internal/replica/catchup"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
 )
 
@@ -23,11 +20,11 @@ func (c *testCluster) fetchAlteredBatch(alterHeader func(*protocol.Header)) prot
 	c.RunFor(virtualTimeout)
 	header := n.follower.applied.Header
 	header.Height, header.Parent = header.Height+1, header.ComputeHash()
+	if header.ReplayFrom == header.Height { // Every block is covered.
+		header.ReplayFrom++
+	}
 	alterHeader(&header)
-	batch := c.committee.CertifyBatch(header, &protocol.Body{})
-	response := &catchup.Response{From: header.Height, Batches: []catchup.Batch{{Certificate: codec.Encode(batch.Certificate), Body: batch.Summary.Encoded}}}
-	n.fetcher.StartRequest(header.Height, true, c.Now())
-	n.HandleMessage(n.fetcher.Source(), peer.LaneBatches, encodeMessage(kindBatchResponse, response))
+	n.receiveForgedBatch(header)
 	c.RunFor(virtualTimeout)
 	return header.Height
 }

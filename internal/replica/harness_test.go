@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/binary"
+	"flag"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -31,11 +32,29 @@ const (
 	testChainCount = 4
 	// virtualTimeout is measured on the scheduler's clock.
 	virtualTimeout = 30 * time.Second
-	// version4TestPrefix starts the name of each test whose clusters have protocol version 4 since genesis.
+	// version4TestPrefix starts the name of each test whose clusters need protocol version 4.
 	version4TestPrefix = "TestVersion4"
 )
 
 var ownerSigner = protocoltest.NewSigner("owner")
+
+// genesisVersion is the protocol version with which every cluster of the current pass starts.
+var genesisVersion uint32 = protocol.Version4
+
+// TestMain runs the tests in two passes, because a replica drives the engine of either version.
+func TestMain(m *testing.M) {
+	if m.Run() == 0 && flag.Lookup("test.fuzz").Value.String()+flag.Lookup("test.list").Value.String() == "" {
+		genesisVersion = protocol.Version3
+		m.Run()
+	}
+}
+
+// skipUnlessVersion restricts a test to the pass in which clusters start with version.
+func skipUnlessVersion(t *testing.T, version uint32) {
+	if genesisVersion != version {
+		t.Skipf("needs protocol version %d", version)
+	}
+}
 
 // testCluster is one partition on every validator, in virtual time.
 type testCluster struct {
@@ -83,7 +102,11 @@ func launchCluster(t *testing.T, configure func(*Config), options ...genesisOpti
 }
 
 func launchCommittee(t *testing.T, memberCount int, configure func(*Config), options ...genesisOption) *testCluster {
+	if strings.HasPrefix(t.Name(), version4TestPrefix) {
+		skipUnlessVersion(t, protocol.Version4)
+	}
 	t.Parallel()
+	t.Logf("protocol version %d", genesisVersion)
 	c := &testCluster{
 		Scheduler: eventloop.NewScheduler(1, protocoltest.GenesisTime.Time()), t: t,
 		committee: protocoltest.NewCommittee(memberCount, 1), configure: configure,
@@ -95,9 +118,7 @@ func launchCommittee(t *testing.T, memberCount int, configure func(*Config), opt
 	for id := range protocol.ChainID(testChainCount) {
 		c.accounts = append(c.accounts, genesis.Account{ID: id, Owner: ownerSigner.PublicKey(), Kind: protocol.ChainAccount, Balance: 1000})
 	}
-	if strings.HasPrefix(t.Name(), version4TestPrefix) {
-		c.committee.Record.ProtocolVersion, document.Committee.ProtocolVersion = protocol.Version4, protocol.Version4
-	}
+	c.committee.Record.ProtocolVersion, document.Committee.ProtocolVersion = genesisVersion, genesisVersion
 	for _, applyOption := range options {
 		applyOption(c)
 	}
@@ -222,6 +243,17 @@ func (n *testNode) submitOperation(operation *protocol.Operation) Result {
 	results := n.startOperations(operation)
 	n.cluster.waitUntil("result", func() bool { return len(results) == 1 })
 	return results[0]
+}
+
+// payWithoutCheckpoint leaves a block that no checkpoint covers. In version 4 that takes two
+// payments, because the first block of an idle chain is a checkpoint.
+func (n *testNode) payWithoutCheckpoint(sender, recipient protocol.ChainID) Result {
+	if genesisVersion >= protocol.Version4 {
+		require.NoError(n.cluster.t, n.submitOperation(n.cluster.newTransfer(sender, recipient, 0)).Err)
+	}
+	result := n.submitOperation(n.cluster.newTransfer(sender, recipient, 0))
+	require.NoError(n.cluster.t, result.Err)
+	return result
 }
 
 // stopChain fails the next save of chain id on each of nodes.

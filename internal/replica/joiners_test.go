@@ -11,6 +11,7 @@ import (
 )
 
 func TestLatePivotHasAShortTailAndIsRecent(t *testing.T) {
+	skipUnlessVersion(t, protocol.Version3)
 	const chainCount = 200
 	c := launchCluster(t, func(config *Config) {
 		config.Options.StateSync.MinLatePivotBytes, config.Options.StateSync.ServeBytesPerSecond = 1, 1<<20

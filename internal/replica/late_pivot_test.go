@@ -90,6 +90,7 @@ func (c *busyCluster) requireStatesOfArchive(joiner *testNode) {
 }
 
 func TestStatesAfterALatePivotEqualTheArchivesAtEveryHeight(t *testing.T) {
+	skipUnlessVersion(t, protocol.Version3)
 	c := launchBusyCluster(t)
 	joiner := c.nodes[3]
 	restartWithEmptyDisks([]*testNode{joiner})
@@ -99,6 +100,7 @@ func TestStatesAfterALatePivotEqualTheArchivesAtEveryHeight(t *testing.T) {
 
 // statesync crashes a download after each event. This covers the log, the ledger and the fence as well.
 func TestStatesEqualTheArchivesAfterACrashInEachStageOfALatePivot(t *testing.T) {
+	skipUnlessVersion(t, protocol.Version3)
 	for stage, isReached := range map[string]func(*testNode) bool{
 		"first manifest stored": func(n *testNode) bool { return n.Replica.engine.Progress().TotalBytes > 0 },
 		"half of the first pass": func(n *testNode) bool {

@@ -80,7 +80,10 @@ func TestShortOutageRefusesNothing(t *testing.T) {
 	require.Zero(t, n.offerLoad(capacity/2, 3*time.Second))
 }
 
-func TestDeliveryBacklogRefusesPaymentsOnlyWhileItDrains(t *testing.T) { requireDrainingBacklog(t, 1) }
+func TestDeliveryBacklogRefusesPaymentsOnlyWhileItDrains(t *testing.T) {
+	skipUnlessVersion(t, protocol.Version3)
+	requireDrainingBacklog(t, 1)
+}
 
 // Version 3 rounds MaxBatchMessages up to a whole delivery, and so drains about 6 messages per batch above. Version 4 does not round.
 func TestVersion4DeliveryBacklogRefusesPaymentsOnlyWhileItDrains(t *testing.T) {

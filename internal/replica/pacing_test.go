@@ -55,7 +55,7 @@ func TestAcksAloneWaitForOtherWork(t *testing.T) {
 		if _, creditCount := countTransfersAndCredits(batch); creditCount > 0 {
 			creditTime = batch.Certificate.Header.Timestamp
 		}
-		if len(batch.Body.IncomingAcks) > 0 {
+		if creditTime != 0 && ackTime == 0 && c.nodes[0].ledger.Status().OutboxMessages == 0 {
 			ackTime = batch.Certificate.Header.Timestamp
 		}
 	})

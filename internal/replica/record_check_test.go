@@ -44,11 +44,27 @@ func (s *siblingMock) Send(to protocol.PublicKey, partition protocol.PartitionID
 	content, _ := decodeMessage(payload)
 	if report, isReport := content.(*siblingReport); isReport && lane == peer.LaneReplica && report.expectsReply && !s.isDown {
 		reply := &siblingReport{partition: 1, state: recovery.StateSettled, unhostedRecord: s.record}
+		if report.tip != nil {
+			reply.tip, reply.confirmedHash = buildSiblingTip(report.tip), report.tip.HeaderHash
+		}
 		if s.hasStayedUp || s.isRunning && report.state == recovery.StatePassed {
 			reply.state = recovery.StatePassed
 		}
 		s.testNode.Send(to, 0, lane, encodeMessage(kindSiblingReport, reply))
 	}
+}
+
+// buildSiblingTip returns a tip of partition 1 that agrees with tip, of partition 0, and has consumed only what it has acknowledged.
+func buildSiblingTip(tip *recovery.Tip) *recovery.Tip {
+	incoming := recovery.Outgoing{Acknowledged: tip.Consumed[1], Sent: tip.Consumed[1]}
+	sibling := &recovery.Tip{
+		Height: tip.Outgoing[1].AckHeight, Committee: tip.Committee,
+		Outgoing: []recovery.Outgoing{incoming, {}}, Consumed: []recovery.Prefix{tip.Outgoing[1].Acknowledged, {}},
+	}
+	if tip.Change == nil {
+		sibling.Change = &recovery.CommitteeChange{Next: tip.Committee}
+	}
+	return sibling
 }
 
 func launchWithSiblings(t *testing.T) (*testCluster, map[protocol.PublicKey]*siblingMock) {

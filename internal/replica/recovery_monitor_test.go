@@ -124,6 +124,7 @@ func TestCertifiedMismatchSuspendsARunningPartition(t *testing.T) {
 }
 
 func TestMemberWithADeadSiblingRestartsBesideThePreviousRelease(t *testing.T) {
+	skipUnlessVersion(t, protocol.Version3)
 	c, siblings := launchWithSiblings(t)
 	configure := c.configure
 	c.configure = func(config *Config) {

@@ -138,6 +138,7 @@ func TestHaltIsReportedAfterWaitingForARestoreSlot(t *testing.T) {
 }
 
 func TestSavepointWithACorruptManifestIsRestoredFromPeers(t *testing.T) {
+	skipUnlessVersion(t, protocol.Version3) // See TestVersion4StartsFromDamagedTablesWithItsPeers.
 	c := launchCluster(t, nil)
 	n := c.nodes[0]
 	c.RunFor(5 * time.Second)

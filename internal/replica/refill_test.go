@@ -52,7 +52,7 @@ func launchWithHistory(t *testing.T) (c *testCluster, replayedHeight protocol.Ba
 	c = launchCluster(t, func(config *Config) { config.Options.LogScrubInterval = 5 * time.Second })
 	for range 10 {
 		c.RunFor(time.Second)
-		require.NoError(t, c.nodes[0].submitOperation(c.newTransfer(0, 1, 0)).Err)
+		c.nodes[0].payWithoutCheckpoint(0, 1)
 	}
 	savepoints := c.nodes[0].config.Store.ListSavepoints()
 	return c, savepoints[len(savepoints)-1].Certificate.Header.ReplayFrom

@@ -31,7 +31,7 @@ func (n *testNode) startSecondEpoch() {
 func launchPastCommitteeChange(t *testing.T, isChangeInTail bool) (c *testCluster, pivot *protocol.Header) {
 	c = launchCluster(t, nil)
 	n := c.nodes[0]
-	require.NoError(t, n.submitOperation(c.newTransfer(0, 1, 0)).Err)
+	n.payWithoutCheckpoint(0, 1)
 	n.startSecondEpoch()
 	epochStart := n.follower.applied.Header.Height
 	c.waitUntil("savepoint", func() bool {

@@ -14,6 +14,7 @@ import (
 )
 
 func TestPreparedBatchIsValidAlthoughItsSourceVotesNeverArrive(t *testing.T) {
+	skipUnlessVersion(t, protocol.Version3) // In version 4 a partition's own stream needs no votes.
 	var log strings.Builder
 	c := launchCluster(t, func(config *Config) { config.Logger = slog.New(slog.NewTextHandler(&log, nil)) })
 	for _, n := range c.nodes {

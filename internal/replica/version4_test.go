@@ -4,9 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
-	"path"
-	"reflect"
-	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -19,40 +16,6 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 )
-
-func TestVersion4PassesTheTestsThatNeedNoFormat(t *testing.T) {
-	t.Parallel()
-	for _, test := range []func(*testing.T){
-		TestOneOfTwoConcurrentOperationsWithOneIDExecutes,
-		TestAdmissionClassifiesRefusals,
-		TestBlockedChainLeavesMempoolCapacityForOtherChains,
-		TestTrustRootOfAnUnfinishedCommitteeChangeNeedsNoQuorum,
-		TestProposalValidityDoesNotDependOnTheTrustRoot,
-		TestRequestsForBlockedChainLeaveCapacityForOtherCheckpoints,
-		TestJoinerRestoresAnEarlierPivotThanTheOneThatResetItsLog,
-		TestReplayKeepsLogAfterAReadError,
-		TestReplayWaitsUntilAPeerSuppliesTheEpochOfTheTail,
-		TestArchiveKeepsConfirmedBatchesAfterARollbackOfTheValidators,
-		TestSaveThatFailsAfterTheLedgerHasClosedStopsItsChain,
-		TestChainStaysStoppedWhileTheLedgerIsClosed,
-		TestBuildThatOutlastsItsRoundIsDiscarded,
-		TestVoterFollowsCertificatesAndServesReadsWhileItExecutes,
-		TestFailedLogWriteEndsReadsBeforeTheExecutionEnds,
-		TestStartOnAFullDiskAppendsNothingUntilSpaceIsFreed,
-		TestMemberOnAMachineImageServesNothingBelowItsEarlierHeight,
-		TestDamagedBatchOfTheReplayIsRefilled,
-		TestRestoreKeepsUnarchivedHistoryAndRefillsTheSkippedBatches,
-		TestLogIsPrunedOnlyBelowArchiveQuorumAndSavepoints,
-		TestStoppedChainDoesNotHaltGarbageCollectionAndRecoversWithoutPeers,
-		TestLogKeepsOnlyTheBatchesThatChangeAStoppedChain,
-		TestReleasedBatchesAreNotMissingAfterARestart,
-		TestSurvivorOfMassWipeRebuildsItsStoppedChain,
-		TestRestoreKeepsChainThatNoPeerServes,
-		TestTrafficCountsEachPaymentOnceAtItsFinalRecipient,
-	} {
-		t.Run(path.Ext(runtime.FuncForPC(reflect.ValueOf(test).Pointer()).Name())[1:], test)
-	}
-}
 
 func (n *testNode) getLatestSavepoint() engine.Savepoint {
 	savepoints := versions.ListSavepoints(n.config.Store)

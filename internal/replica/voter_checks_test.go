@@ -26,6 +26,7 @@ func TestAdmissionCheckCoversOnlyItsOwnKeyAndSignature(t *testing.T) {
 }
 
 func TestVoterWithoutTheSourceVotesCompletesNoQuorum(t *testing.T) {
+	skipUnlessVersion(t, protocol.Version3) // In version 4 a partition's own stream needs no votes.
 	c := launchCluster(t, nil, withLeaderTerm(time.Hour))
 	for _, n := range c.nodes {
 		n.faults.Set(fault.Settings{HoldDelivery: true})

@@ -104,6 +104,7 @@ func (c *Committee) CertifyBatch(header protocol.Header, body *protocol.Body) *p
 func (c *Committee) ProposeSuccessor() (*Committee, *protocol.CommitteeChange) {
 	next := generateKeys(c.Record.Epoch+1, len(c.Members))
 	next.Genesis, next.Network = c.Genesis, c.Network
+	next.Record.ProtocolVersion = max(next.Record.ProtocolVersion, c.Record.ProtocolVersion)
 	change := &protocol.CommitteeChange{Record: next.Record, GovernanceSignatures: c.ApproveDigest(next.Record.ComputeDigest(c.Network.ID))}
 	for partition := range protocol.PartitionID(c.Network.PartitionCount) {
 		change.Readiness = append(change.Readiness, *c.CertifyHeader(protocol.Header{Partition: partition, Height: 1}, protocol.PhaseCommit))
