@@ -78,7 +78,7 @@ func TestSilentRollbackAfterPruningKeepsWhatTheOtherArchiveHas(t *testing.T) {
 			n.payAcrossPartitions()
 			restoreImages := n.savePayerImages()
 			keptBalance := n.payAcrossPartitions()
-			n.waitUntilPruned()
+			n.waitUntilOwnPartitionPruned()
 			if isArchiveBehind {
 				require.NoError(t, n.Kill(n.NewContext(), n.ListArchiveNodes(1)))
 				n.payAcrossPartitions()
@@ -92,6 +92,17 @@ func TestSilentRollbackAfterPruningKeepsWhatTheOtherArchiveHas(t *testing.T) {
 			}
 			n.requireConsistentLedger(keptBalance)
 		})
+	}
+}
+
+// waitUntilOwnPartitionPruned is waitUntilPruned for nodes that host one partition.
+func (n *testNetwork) waitUntilOwnPartitionPruned() {
+	lastHeights := map[string]uint64{}
+	for _, node := range n.ListValidatorNodes() {
+		lastHeights[node.Directory] = n.getLogs(node)[0].LastBatchHeight
+	}
+	for _, node := range n.ListValidatorNodes() {
+		n.waitUntil(func() bool { return n.getLogs(node)[0].FirstBatchHeight > lastHeights[node.Directory] })
 	}
 }
 
