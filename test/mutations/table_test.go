@@ -16,7 +16,7 @@ var mutations = []mutation{
 	// Safety.
 	{
 		"no outbox rebuild",
-		Substitution{ledgerDirectory, `entry\.UnfinishedMessages > 0`, `false && ${0}`},
+		Substitution{ledgerDirectory, `(decodeManifestEntry\(value\); )(entry\.UnfinishedMessages > 0)`, `${1}false && ${2}`},
 		ledgerDirectory, "TestOpenRebuildsOutboxesWithoutOldBatches", `expected: int\(4000\)`,
 	},
 	{
