@@ -3,6 +3,7 @@ package apiconv
 import (
 	"maps"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -14,6 +15,8 @@ import (
 )
 
 func listSampleOperations() []*protocol.Operation {
+	legs := []protocol.Leg{{Recipient: 2, Amount: 300}, {Recipient: 4, Amount: 5}}
+	key, hold := &protocol.Idempotency{Key: []byte("order-1"), Lifetime: time.Hour}, protocol.ComposeOperationID(500, [16]byte{})
 	operations := []*protocol.Operation{
 		{Kind: protocol.OperationTransfer, Legs: []protocol.Leg{{Recipient: 2, Amount: 3, Reference: []byte("invoice")}, {Recipient: 4, Amount: 5, HasVia: true}}},
 		{Kind: protocol.OperationSetRecord, Key: []byte("key"), Value: []byte("value")},
@@ -27,6 +30,16 @@ func listSampleOperations() []*protocol.Operation {
 		{Kind: protocol.OperationApproveSubscriber, Target: 7},
 		{Kind: protocol.OperationRemoveSubscriber, Target: 7},
 		{Kind: protocol.OperationSetSubscriptionPolicy, Policy: protocol.SubscriptionsApproved},
+		{Kind: protocol.OperationTransfer, Legs: legs, Idempotency: key},
+		{Kind: protocol.OperationSetQuota, Quota: &protocol.Quota{LiveKeys: 1000, HoldBytes: 1 << 20}},
+		{Kind: protocol.OperationFreeze},
+		{Kind: protocol.OperationUnfreeze},
+		{Kind: protocol.OperationRecoverOwner, Owner: protocoltest.DeriveKey(1)},
+		{Kind: protocol.OperationCancelRecovery},
+		{Kind: protocol.OperationCloseChain, Target: 7},
+		{Kind: protocol.OperationCreateHold, Legs: legs, Owner: protocoltest.DeriveKey(1), Hold: &protocol.HoldTerms{Deadline: 901_000}, Idempotency: key},
+		{Kind: protocol.OperationCaptureHold, Hold: &protocol.HoldTerms{ID: hold, Amounts: []protocol.Amount{200, 0}}},
+		{Kind: protocol.OperationVoidHold, Hold: &protocol.HoldTerms{ID: hold}},
 	}
 	for _, operation := range operations {
 		operation.Chain, operation.ID, operation.Signature = 1, protocol.ComposeOperationID(1000, [16]byte{}), protocol.Signature{9}
@@ -50,6 +63,14 @@ func TestParseOperationNamesTheBadField(t *testing.T) {
 		"kind 99":      func(o *cairnv1.Operation) { o.Kind = 99 },
 		"0 legs":       func(o *cairnv1.Operation) { o.Legs = nil },
 		"does not use": func(o *cairnv1.Operation) { o.Kind = cairnv1.OperationKind_OPERATION_KIND_PUBLISH },
+
+		"idempotency_lifetime_ms is 0": func(o *cairnv1.Operation) { o.IdempotencyKey = []byte("order-1") },
+		"expected 1 to 86400000":       func(o *cairnv1.Operation) { o.IdempotencyKey, o.IdempotencyLifetimeMs = []byte("order-1"), 1<<58+1000 },
+		"idempotency key has 0 bytes":  func(o *cairnv1.Operation) { o.IdempotencyLifetimeMs = 1000 },
+		"has no resolver":              func(o *cairnv1.Operation) { o.Resolver = "00" },
+		"resolver:":                    func(o *cairnv1.Operation) { o.Kind = cairnv1.OperationKind_OPERATION_KIND_CREATE_HOLD },
+		"hold:":                        func(o *cairnv1.Operation) { o.Hold = "7" },
+		"kind transfer does not use":   func(o *cairnv1.Operation) { o.DeadlineMs = 5000 },
 	} {
 		described := DescribeOperation(listSampleOperations()[0])
 		corrupt(described)

@@ -58,10 +58,24 @@ func generateBatch(height protocol.BatchHeight, chainCount int) *protocol.Certif
 			batch.Body.Checkpoints = append(batch.Body.Checkpoints, block)
 		default:
 			block.Consumed, block.Outgoing, block.Operations = drawMessages(id, true), drawMessages(id, false), make([]protocol.ExecutedOperation, random.IntN(8)/7)
+			if height%5 == 0 {
+				block.Operations = append(block.Operations, buildEventOperations(id, height)...)
+			}
 			batch.Body.Blocks = append(batch.Body.Blocks, block)
 		}
 	}
 	return batch
+}
+
+// buildEventOperations returns operations of chain that have four events and pay nothing.
+func buildEventOperations(chain protocol.ChainID, height protocol.BatchHeight) []protocol.ExecutedOperation {
+	id := protocol.ComposeOperationID(protocol.Timestamp(height), [16]byte{15: 1})
+	legs := []protocol.Leg{{Recipient: 2, Amount: 70, Reference: []byte("order")}, {Recipient: 3, Amount: 1}}
+	return []protocol.ExecutedOperation{
+		{Operation: protocol.Operation{Chain: chain, ID: id, Kind: protocol.OperationCreateHold, Legs: legs}, Result: protocol.ResultApplied},
+		{Operation: protocol.Operation{Chain: chain, ID: id, Kind: protocol.OperationFreeze}, Result: protocol.ResultApplied},
+		{Operation: protocol.Operation{Chain: chain, ID: id}, Result: protocol.ResultRepeated, Effects: &protocol.Effects{FirstID: id}},
+	}
 }
 
 // findLatestBatch returns the last generated batch up to height with a block of chain id, or 0. Chain 2 is idle for whole parts.
@@ -202,7 +216,8 @@ func (a *testArchive) requireCorrectPeriod(reader *Reader, id protocol.ChainID, 
 	}
 	addEntry := func(entry *Entry) bool { actual = append(actual, *entry); return true }
 	isEqual := func(a, b Entry) bool {
-		return a.Message.Equal(&b.Message) && a.Timestamp == b.Timestamp && a.BatchHeight == b.BatchHeight && a.BlockHeight == b.BlockHeight && a.Direction == b.Direction
+		return a.Message.Equal(&b.Message) && a.Timestamp == b.Timestamp && a.BatchHeight == b.BatchHeight && a.BlockHeight == b.BlockHeight && a.Direction == b.Direction &&
+			a.Event == b.Event
 	}
 	require.NoError(a.t, reader.VisitEntries(id, from, to, addEntry))
 	require.True(a.t, slices.EqualFunc(expected, actual, isEqual), "the lookup has %d entries, expected %d", len(actual), len(expected))
