@@ -108,7 +108,7 @@ func (c *Client) Submit(ctx context.Context, operation *Operation, options Submi
 // operations are pending. The caller must not modify operation until done is
 // called. Pending operations may execute in any order.
 func (c *Client) SubmitAsync(ctx context.Context, operation *Operation, options SubmitOptions, done func(Result, error)) {
-	if err := operation.Validate(); err != nil {
+	if err := operation.ValidateForVersion(protocol.Version4); err != nil {
 		done(Result{Status: StatusRejected}, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_INVALID_REQUEST, "%v", err))
 		return
 	}

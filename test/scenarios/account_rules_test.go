@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/lab/loadgen"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
@@ -22,7 +23,9 @@ func TestAccountRulesHoldAcrossAWipeOfEachValidator(t *testing.T) {
 	)
 	spec := newSpec()
 	spec.ProtocolVersion, spec.StateBytes = protocol.Version4, 0
-	s := startScenario(t, spec)
+	s := startIdleScenario(t, spec)
+	s.accountMix = loadgen.AccountMix{HoldShare: 1.0 / 3, HoldDuration: 2 * time.Second, KeyedShare: 0.1, KeyLifetime: 5 * time.Second}
+	s.startLoad()
 	getOwner := func(chain client.ChainID) client.Signer { return s.Keyring.ListOwnerKeys(chain)[0].NewSigner() }
 	submit := func(operation *client.Operation, signer client.Signer, expected client.Status, expectedReason string) client.Result {
 		t.Helper()

@@ -89,6 +89,7 @@ type scenario struct {
 	history *loadhistory.Writer
 	// allowsExpiry accepts expired payments, for an outage that may outlast their time to live.
 	allowsExpiry bool
+	accountMix   loadgen.AccountMix
 }
 
 // startScenario returns once the network of spec settles payments under load.
@@ -117,6 +118,7 @@ func (s *scenario) startLoad() {
 	require.NoError(s.t, err)
 	profile := loadgen.DefaultProfile()
 	profile.Seed, profile.Duration = s.Spec.Seed, time.Hour
+	profile.AccountMix = s.accountMix
 	profile.Rate = float64(min(validatorPaymentsPerCore*coreCount/s.Spec.Validators, maxPaymentRate))
 	workload, err := loadgen.NewSynthetic(profile, append(accounts[:firstQuietChain], accounts[firstQuietChain+quietChainCount:]...))
 	require.NoError(s.t, err)

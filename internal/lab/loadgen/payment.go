@@ -20,6 +20,11 @@ type Payment struct {
 	RecipientIsOpen bool
 	// isOther reports that the payment counts in Report.Others.
 	isOther bool
+	// isHeld reports that the payment captures a hold, which is set before its attempt.
+	isHeld bool
+	hold   *scheduledHold
+	// keyLifetime, unless it is 0, is that of the payment's idempotency key.
+	keyLifetime time.Duration
 }
 
 // attemptResult is the final answer to one operation ID.
@@ -42,13 +47,12 @@ func (r *Run) beginPayment(payment *Payment) {
 // submitAttempt signs payment under a new ID and submits it. It calls onSent, which
 // may be nil, if the transfer is applied, and then done. Neither may block.
 func (r *Run) submitAttempt(payment *Payment, onSent func(client.Result), done func(attemptResult)) {
-	signer, err := r.target.findSigner(payment.Sender)
+	operation, signer, err := r.buildOperation(payment)
 	if err != nil {
 		done(attemptResult{client.Result{Status: client.StatusRejected}, "missing_key"})
 		return
 	}
 	network := r.target.selectClient(payment.Sender)
-	operation := client.NewTransfer(payment.Sender, payment.Leg)
 	network.SignOperation(operation, signer)
 
 	var sentAt int64

@@ -57,6 +57,7 @@ type Profile struct {
 	BurstFactor               float64
 	// RelayShare is the share of the payments that go via a relay, if there is one.
 	RelayShare float64
+	AccountMix
 	// MaxAmount is the largest amount. Zero selects one, from 1 to 100, that the senders can pay.
 	MaxAmount client.Amount
 	// ShardCount generators with one Seed and different ShardIndex values together
@@ -66,7 +67,10 @@ type Profile struct {
 
 // DefaultProfile returns the traffic mix of the reference workload, with a new seed.
 func DefaultProfile() Profile {
-	return Profile{Seed: uint64(rand.Uint32()), Skew: 1.1, RelayShare: 0.1, BurstFactor: 3, ShardCount: 1}
+	return Profile{
+		Seed: uint64(rand.Uint32()), Skew: 1.1, RelayShare: 0.1, BurstFactor: 3, ShardCount: 1,
+		AccountMix: AccountMix{KeyLifetime: client.MaxIdempotencyLifetime},
+	}
 }
 
 // Validate reports the first field that is out of range.
@@ -93,7 +97,7 @@ func (p *Profile) Validate() error {
 	case !isWithin(p.ShardIndex, 0, p.ShardCount-1):
 		return fmt.Errorf("shard index is %d, expected at least 0 and less than the shard count %d", p.ShardIndex, p.ShardCount)
 	}
-	return nil
+	return p.validateMix()
 }
 
 // isWithin reports whether value is in [low, high]. NaN is in no range.
@@ -205,6 +209,7 @@ func (s *Synthetic) GeneratePayment(index int) *Payment {
 	if len(s.relays) > 0 && random.Float64() < s.profile.RelayShare {
 		payment.HasVia, payment.Via = true, s.relays[random.IntN(len(s.relays))]
 	}
+	s.profile.drawRules(payment, random)
 	return payment
 }
 
@@ -255,17 +260,24 @@ func (s *Synthetic) schedulePayments(run *Run) {
 	schedulerCount := min(int(peakRate)/shardCount/ratePerScheduler+1, runtime.GOMAXPROCS(0))
 	var schedulers sync.WaitGroup
 	for scheduler := range schedulerCount {
-		schedulers.Go(func() {
+		visitPayments := func(visit func(index int, payment *Payment) bool) {
 			for index := scheduler; index < paymentCount; index += schedulerCount {
-				if !s.isShardPayment(index) {
-					continue
+				if s.isShardPayment(index) && !visit(index, s.GeneratePayment(index)) {
+					return
 				}
-				payment := s.GeneratePayment(index)
+			}
+		}
+		holds := newHoldSchedule(run, s.profile.HoldDuration)
+		if s.profile.HoldShare > 0 && s.profile.HoldDuration > 0 {
+			schedulers.Go(func() { visitPayments(holds.createEarly) })
+		}
+		schedulers.Go(func() {
+			for index, payment := range visitPayments {
 				if !run.waitUntil(payment.Offset) {
 					return
 				}
 				run.beginPayment(payment)
-				run.submitAttempt(payment, nil, func(result attemptResult) { run.finishPayment(payment, result) })
+				holds.submitPayment(index, payment)
 			}
 		})
 	}

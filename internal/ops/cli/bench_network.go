@@ -63,6 +63,7 @@ func addBenchFlags(command *cobra.Command) *benchFlags {
 	flags.IntVar(&b.localnet.CoresPerNode, "cores-per-node", 0, "cores of each node (default twice an equal share of this machine)")
 	flags.Float64Var(&b.config.Profile.Rate, "rate", benchRate, "payments per second")
 	addProfileFlags(flags, &b.config.Profile)
+	addAccountMixFlags(flags, &b.config.Profile.AccountMix)
 	addReaderFlags(flags, &b.config.Readers)
 	flags.IntVar(&b.config.ClientCount, "clients", 1, clientsUsage)
 	flags.DurationVar(&b.config.LatencyLimit, "latency-limit", bench.DefaultLatencyLimit, "limit on the settlement p99 of every 10 s window")

@@ -57,6 +57,7 @@ func newLoadCommand() *cobra.Command {
 	flags.Var((*decimalValue)(&load.profile.Seed), "seed", "seed of the merchants and the payments")
 	flags.Lookup("seed").DefValue = "random"
 	addProfileFlags(flags, &load.profile)
+	addAccountMixFlags(flags, &load.profile.AccountMix)
 	flags.IntVar(&load.profile.ShardIndex, "shard", 0, "index of this generator among --shards, from 0")
 	flags.IntVar(&load.profile.ShardCount, "shards", 1, "number of generators that share the workload; they need the same --seed")
 	flags.StringVar(&load.tracePath, "trace", "", "CSV `file` to replay, with the header offset_ms,sender,recipient,amount,via")
@@ -88,6 +89,14 @@ func addProfileFlags(flags *pflag.FlagSet, profile *loadgen.Profile) {
 	flags.Float64Var(&profile.BurstFactor, "burst-factor", profile.BurstFactor, "rate of the burst, as a multiple of --rate")
 	flags.Float64Var(&profile.RelayShare, "relay-share", profile.RelayShare, "share of the payments that go via a relay")
 	flags.Var((*decimalValue)(&profile.MaxAmount), "max-amount", "largest amount (default from 1 to 100, by the senders' balances)")
+}
+
+// addAccountMixFlags is addProfileFlags for holds and idempotency keys.
+func addAccountMixFlags(flags *pflag.FlagSet, mix *loadgen.AccountMix) {
+	flags.Float64Var(&mix.HoldShare, "hold-share", mix.HoldShare, "share of the payments that create a hold and capture it")
+	flags.DurationVar(&mix.HoldDuration, "hold-duration", mix.HoldDuration, "time by which a hold precedes its payment; with 0, the latency covers both")
+	flags.Float64Var(&mix.KeyedShare, "keyed-share", mix.KeyedShare, "share of the payments that have an idempotency key")
+	flags.DurationVar(&mix.KeyLifetime, "key-lifetime", mix.KeyLifetime, "time for which each idempotency key stays in use")
 }
 
 func (f *loadFlags) runLoad(command *cobra.Command, _ []string) (err error) {
