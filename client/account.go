@@ -9,7 +9,7 @@ import (
 
 // This file builds the operations of the account rules, which need protocol version 4. See docs/using/accounts.md.
 
-// Idempotency, in a transfer or a new hold, makes a later operation of the chain with
+// Idempotency is optional in a transfer or a new hold. It makes a later operation of the chain with
 // the same key and legs return the first one, whatever its ID. See Result.FirstID.
 type Idempotency = protocol.Idempotency
 

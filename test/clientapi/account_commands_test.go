@@ -3,6 +3,7 @@ package clientapi
 import (
 	"encoding/csv"
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 
@@ -78,7 +79,6 @@ func TestHoldAndIdempotencyCommands(t *testing.T) {
 	n.requireReport("hold list 1", 0, `{"holds": []}`)
 	voided := n.requireID("hold create --from 1 --to 2 --amount 7 --expires 1h", sentReport)
 	n.requireReport("hold void "+voided+" --payer 1", 0, sentReport)
-	// Until the hold's own ID has expired, its outcome shows that it was created.
 	n.requireFailure("hold capture "+voided+" --payer 1", "hold is not open")
 	n.requireFailure("hold void "+hold+" --payer 1", "final")
 	n.requireFailure("hold create --from 1 --to 2 --amount 7 --expires 0s", "--expires is 0s")
@@ -147,7 +147,14 @@ func TestControlCommands(t *testing.T) {
 
 	n.requireReport("chain quota 2 --live-keys 1 --hold-bytes 1KiB", 0, sentReport)
 	n.requireReport("chain controls 2", 0, `{"live_keys": "1", "hold_bytes": "1024"}`)
-	n.requireReport("audit", 0, `{"ok": true}`)
+
+	n.requireReport("hold create --from 2 --to 4 --amount 70 --expires 1h", 0, sentReport)
+	n.requireReport("chain freeze 4", 0, sentReport)
+	path := writeFile(t, "")
+	n.requireReport("audit --restrictions "+path, 0, `{"ok": true}`)
+	restrictions, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, "chain,status,held\n1,closed,0\n2,active,70\n4,frozen,0\n", string(restrictions))
 }
 
 func TestAccountRulesNameTheVersionThatTheyNeed(t *testing.T) {

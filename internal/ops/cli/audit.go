@@ -17,6 +17,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/ops/audit"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 )
 
 const defaultAuditClockSkew = 50 * time.Millisecond
@@ -40,6 +41,7 @@ func newAuditCommand() *cobra.Command {
 	flags.StringVar(&options.SincePath, "since", "", "start from this closing `file` instead of genesis")
 	flags.StringVar(&options.SavePath, "save", "", "write a closing to this `file`, if the audit passes; an interrupted audit resumes")
 	balancesPath := flags.String("balances", "", "write each chain's balance to this CSV `file`, if the audit passes")
+	restrictionsPath := flags.String("restrictions", "", "write the frozen and closed chains and the held amounts to this CSV `file`, if the audit passes")
 	at := flags.String("at", "", "report balances and payments in flight just before this `time`; a date means its end, in UTC")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if len(arguments) > 0 && len(options.HistoryFiles) == 0 {
@@ -63,6 +65,11 @@ func newAuditCommand() *cobra.Command {
 		}
 		if *balancesPath != "" && report.OK {
 			if err := writeBalances(*balancesPath, report.Ledger.Balances); err != nil {
+				return err
+			}
+		}
+		if *restrictionsPath != "" && report.OK {
+			if err := writeRestrictions(*restrictionsPath, report.Ledger); err != nil {
 				return err
 			}
 		}
@@ -92,6 +99,30 @@ func writeBalances(filePath string, balances []audit.Balance) error {
 	return config.WriteFile(filePath, content, config.PublicFileMode)
 }
 
+func writeRestrictions(filePath string, ledger audit.Ledger) error {
+	if !ledger.HasRestrictions {
+		return fmt.Errorf("--restrictions needs an audit from a closing, or from genesis with %s", netdir.AccountsFile)
+	}
+	content := []byte("chain,status,held\n")
+	for _, restriction := range ledger.Restrictions {
+		content = fmt.Appendf(content, "%d,%s,%d\n", restriction.Chain, restriction.Status, restriction.Held)
+	}
+	return config.WriteFile(filePath, content, config.PublicFileMode)
+}
+
+func printRestrictions(output io.Writer, genesis *protocol.Genesis, restrictions []audit.Restriction) {
+	var held protocol.Amount
+	counts := map[v4.Status]int{}
+	for _, restriction := range restrictions {
+		held += restriction.Held
+		counts[restriction.Status]++
+	}
+	if len(restrictions) > 0 {
+		fmt.Fprintf(output, "Holds reserve %s of the balances. Frozen chains: %d. Closed chains: %d.\n",
+			formatAmount(genesis, uint64(held)), counts[v4.StatusFrozen], counts[v4.StatusClosed])
+	}
+}
+
 func printAudit(output io.Writer, genesis *protocol.Genesis, report *audit.Report, listInFlight bool) {
 	fmt.Fprintln(output, "CHECK\tRESULT\tNOTES")
 	for _, result := range report.Checks {
@@ -115,6 +146,7 @@ func printAudit(output io.Writer, genesis *protocol.Genesis, report *audit.Repor
 	fmt.Fprintf(output, "balances of %d chains\t%s\n", len(ledger.Balances), formatAmount(genesis, uint64(ledger.BalanceTotal)))
 	fmt.Fprintf(output, "%d payments in flight\t%s\n", len(ledger.InFlight), formatAmount(genesis, uint64(ledger.InFlightTotal)))
 	fmt.Fprintf(output, "supply\t%s\n", formatAmount(genesis, uint64(ledger.Supply)))
+	printRestrictions(output, genesis, ledger.Restrictions)
 	if !listInFlight || len(ledger.InFlight) == 0 {
 		return
 	}
