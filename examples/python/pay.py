@@ -76,14 +76,16 @@ class Node:
             self.other_urls = [f"{scheme}://{node['address'].split('://')[-1]}" for node in other_nodes]
         self.url = self.other_urls.pop(0) if self.other_urls else self.first_url
 
-    def call_method(self, method, body):
-        """Return the response of one unary API method."""
-        request = urllib.request.Request(
-            f"{self.url}/cairn.v1.CairnService/{method}", json.dumps(body).encode(), {"Content-Type": "application/json"}
-        )
+    def open_method(self, method, data, content_type):
+        """Return the HTTP response of one API method."""
+        request = urllib.request.Request(f"{self.url}/cairn.v1.CairnService/{method}", data, {"Content-Type": content_type})
         if self.token:
             request.add_unredirected_header("Authorization", f"Bearer {self.token}")
-        with urllib.request.urlopen(request, timeout=REQUEST_TIMEOUT_SECONDS, context=self.tls_context) as response:
+        return urllib.request.urlopen(request, timeout=REQUEST_TIMEOUT_SECONDS, context=self.tls_context)
+
+    def call_method(self, method, body):
+        """Return the response of one unary API method."""
+        with self.open_method(method, json.dumps(body).encode(), "application/json") as response:
             return json.load(response)
 
 

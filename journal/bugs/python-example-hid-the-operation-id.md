@@ -8,4 +8,4 @@
 
 **Fix.** It prints the ID before the first attempt, as part of [the fix of rejections](rejected-payment-executed.md). It costs nothing.
 
-**Test.** `test_id_is_printed_before_the_first_attempt`, which `TestPythonExampleReportsUnknownEffects` runs.
+**Test.** `test_id_is_printed_before_the_first_attempt`, which `TestPythonExamplesAgainstScriptedNodes` runs.

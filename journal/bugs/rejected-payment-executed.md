@@ -12,7 +12,7 @@ forgot an earlier attempt of unknown effect, and printed no ID when interrupted.
 **Fix.** The effect stays `NOT_APPLIED` only if every repetition got an attested refusal or could not be dialed. After the agreement, the
 client waits up to 2 s for the others; then the effect is unknown. The Python example remembers unknown effects and prints the ID first.
 
-**Tests.** `TestRefusalByEveryMemberHasAnUnknownEffect`, `TestPythonExampleReportsUnknownEffects`.
+**Tests.** `TestRefusalByEveryMemberHasAnUnknownEffect`, `TestPythonExamplesAgainstScriptedNodes`.
 
 **Cost** (estimated). With a silent member among those asked, a rejection takes 2 s longer and ends as `unknown`. Other results are unchanged.
 

@@ -1,8 +1,11 @@
 package clientapi
 
 import (
+	"fmt"
 	"os/exec"
+	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,10 +20,12 @@ func skipWithoutPython(t *testing.T) {
 	}
 }
 
-func TestPythonExampleReportsUnknownEffects(t *testing.T) {
+func TestPythonExamplesAgainstScriptedNodes(t *testing.T) {
 	skipWithoutPython(t)
-	output, err := exec.CommandContext(t.Context(), "python3", "-B", "../../examples/python/pay_test.py").CombinedOutput()
-	require.NoError(t, err, string(output))
+	for _, name := range []string{"pay_test.py", "wallet_test.py"} {
+		output, err := exec.CommandContext(t.Context(), "python3", "-B", "../../examples/python/"+name).CombinedOutput()
+		require.NoError(t, err, string(output))
+	}
 }
 
 func TestPythonExamplePays(t *testing.T) {
@@ -42,4 +47,34 @@ func TestPythonExamplePays(t *testing.T) {
 	}
 	n.waitUntilDrained()
 	n.requireReport("chain show 0 --min-height 1", 0, `{"balance": "101250"}`)
+}
+
+func TestPythonWalletRunsACheckout(t *testing.T) {
+	skipWithoutPython(t)
+	n := startNetwork(t, useAccountRules)
+	key, err := n.keyring.ListOwnerKeys(1)[0].MarshalText()
+	require.NoError(t, err)
+	arguments := []string{
+		"-B", "../../examples/python/wallet.py", "--network", n.Path, "--database", filepath.Join(t.TempDir(), "wallet.sqlite"),
+		"--treasury", "1", "--treasury-key-file", writeFile(t, string(key)),
+	}
+	// The second run resumes the feed of the first.
+	for _, user := range []int{500, 600} {
+		var stderr strings.Builder
+		command := exec.CommandContext(n.ctx, "python3", append(arguments, "--user", fmt.Sprint(user), "--merchant", fmt.Sprint(user+1))...)
+		command.Stderr = &stderr
+		output, err := command.Output()
+		require.NoError(t, err, "%s%s", output, &stderr)
+		deposit := regexp.MustCompile(`\ndeposit (\S+)`).FindSubmatch(output)[1]
+		require.Contains(t, string(output), "repeated deposit "+string(deposit))
+		require.Contains(t, string(output), "late void ERROR_REASON_HOLD_NOT_OPEN")
+		require.Equal(t, fmt.Sprintf(`feed: chain %[1]d credit 5000 deposit-%[1]d-1
+feed: chain %[1]d debit 1500 order-%[1]d-1
+feed: chain %[1]d debit 45 order-%[1]d-1
+feed: chain %[2]d credit 1500 order-%[1]d-1
+feed: chain %[2]d debit 500 order-%[1]d-1
+feed: chain %[1]d credit 500 order-%[1]d-1
+`, user, user+1), string(regexp.MustCompile(`(?s)feed: .*`).Find(output)))
+		n.requireReport(fmt.Sprint("chain show ", user), 0, `{"balance": "3955", "held": "0"}`)
+	}
 }

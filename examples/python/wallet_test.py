@@ -1,0 +1,110 @@
+"""Tests of wallet.py against scripted nodes. Run them with: python3 wallet_test.py"""
+
+import json
+import random
+import sqlite3
+import threading
+import unittest
+from pathlib import Path
+from unittest import mock
+
+import wallet
+
+
+class ScriptedValidator:
+    """Answers with status, but only after the validator in follows has answered. With the status None, it is down."""
+
+    url = "URL"
+
+    def __init__(self, status, follows=None):
+        self.status, self.follows, self.has_answered = status, follows, threading.Event()
+
+    def call_method(self, method, body):
+        if self.status is None:
+            raise ConnectionRefusedError
+        if self.follows:
+            self.follows.has_answered.wait()
+        self.has_answered.set()
+        return {"results": [{"status": self.status, "declineReason": "", "firstId": "", "credits": []}]}
+
+
+class CommitteeTest(unittest.TestCase):
+    def test_one_validator_cannot_decide_the_result(self):
+        faulty = ScriptedValidator("STATUS_DECLINED")
+        nodes = [faulty, ScriptedValidator("STATUS_CREDITED", faulty), ScriptedValidator("STATUS_CREDITED", faulty), ScriptedValidator(None)]
+        self.assertEqual(wallet.Committee(nodes, "").confirm_result({}).status, "STATUS_CREDITED")
+
+    def test_one_answer_leaves_the_outcome_unknown(self):
+        nodes = [ScriptedValidator("STATUS_CREDITED")] + [ScriptedValidator(None)] * 3
+        with mock.patch("pay.RETRY_DURATION_SECONDS", 0.5), self.assertRaisesRegex(wallet.OperationError, "unknown"):
+            wallet.Committee(nodes, "").confirm_result({"kind": "KIND", "id": "ID"})
+
+
+class SigningTest(unittest.TestCase):
+    def test_signed_fields_equal_the_vectors(self):
+        vectors = json.loads((Path(__file__).parent / "../../docs/reference/signing-vectors.json").read_text())["vectors"]
+        kinds = set()
+        for vector in vectors:
+            operation = json.loads(json.dumps(vector["operation"]), object_hook=convert_integers)
+            kind = operation["kind"].removeprefix("OPERATION_KIND_")
+            legs = operation["legs"] = [{"reference": ""} | leg for leg in operation.get("legs", [])]
+            if kind in wallet.KIND_BYTES and kind != "OPEN_CHAIN" and not any("via" in leg for leg in legs):
+                self.assertEqual(wallet.encode_signed_fields(operation).hex(), vector["signed_fields"])
+                kinds.add(kind)
+        self.assertEqual(kinds, {"TRANSFER", "CREATE_HOLD", "CAPTURE_HOLD", "VOID_HOLD"})
+
+
+def convert_integers(fields):
+    for name in {"chain", "recipient", "amount", "deadlineMs", "idempotencyLifetimeMs"} & fields.keys():
+        fields[name] = int(fields[name])
+    if "amounts" in fields:
+        fields["amounts"] = [int(amount) for amount in fields["amounts"]]
+    return fields
+
+
+def generate_logs(generator, partition_count, payment_count):
+    """Return the batches of each partition, which has one chain. Every payment is credited in a later batch."""
+    logs, in_flight, sequence = [[] for _ in range(partition_count)], [], 0
+    while sequence < payment_count or in_flight:
+        chain = generator.randrange(partition_count)
+        block = {"chain": str(chain), "consumed": [message for message in in_flight if message["recipient"] == chain], "outgoing": []}
+        in_flight = [message for message in in_flight if message["recipient"] != chain]
+        if sequence < payment_count:
+            sequence += 1
+            message = {"sender": chain, "recipient": generator.randrange(partition_count), "sequence": sequence, "operationId": str(sequence)}
+            block["outgoing"].append(message | {"kind": "MESSAGE_KIND_CREDIT", "amount": "1", "data": ""})
+            in_flight += block["outgoing"]
+        logs[chain].append({"batch": {"blocks": [block]}, "resumeToken": str(len(logs[chain]) + 1)})
+    return logs
+
+
+class FeedTest(unittest.TestCase):
+    def test_each_debit_precedes_its_credit_once_despite_broken_streams(self):
+        partition_count, payment_count = 3, 300
+        for seed in range(10):
+            generator = random.Random(seed)
+            logs = generate_logs(generator, partition_count, payment_count)
+
+            def stream_responses(node, method, body):
+                start = int(body["resumeToken"] or 0)
+                for response in logs[body["partition"]][start : start + generator.randrange(20)]:
+                    if generator.random() < 0.05:
+                        raise ConnectionError
+                    yield response
+
+            database = sqlite3.connect(":memory:")
+            with mock.patch("wallet.stream_responses", stream_responses):
+                for _ in range(1000):
+                    try:
+                        wallet.Feed(None, partition_count, database).copy_new_batches()
+                    except ConnectionError:
+                        pass
+            sides = {}
+            for operation_id, side in database.execute("SELECT operation_id, side FROM entries ORDER BY position"):
+                sides.setdefault(operation_id, []).append(side)
+            self.assertEqual(list(sides.values()), [["debit", "credit"]] * payment_count, f"seed {seed}")
+            database.close()
+
+
+if __name__ == "__main__":
+    unittest.main()
