@@ -30,8 +30,8 @@ var ErrNotDrained = errors.New("the partition is not drained")
 type Source interface {
 	chain.PageSource
 	ManifestPages() merkle.PageSource
-	// ReadHead returns the unverified head of the checkpoint that chain id has in the batch at height.
-	ReadHead(id protocol.ChainID, height protocol.BatchHeight) ([]byte, error)
+	// ReadHeads returns the unverified head of each of chains, which ascend by the batch of their checkpoint and then by ID.
+	ReadHeads(chains []ListedChain) ([][]byte, error)
 }
 
 // State is a partition before its first batch of version 4.
@@ -78,19 +78,19 @@ func DeriveState(
 	return state, nil
 }
 
-// listedChain is an entry of the manifest of version 3, with its rank there.
-type listedChain struct {
-	id    protocol.ChainID
-	entry protocol.ManifestEntry
+// ListedChain is an entry of the manifest of version 3, with its rank there.
+type ListedChain struct {
+	ID    protocol.ChainID
+	Entry protocol.ManifestEntry
 	index int
 }
 
-func listChains(root merkle.Ref, source Source) (chains []listedChain, err error) {
+func listChains(root merkle.Ref, source Source) (chains []ListedChain, err error) {
 	readErr := merkle.OpenMap(protocol.ManifestLayout, root, source.ManifestPages()).Iterate(nil, func(key, value []byte) bool {
-		listed, reader := listedChain{id: protocol.DecodeManifestKey(key), index: len(chains)}, codec.NewReader(value)
-		listed.entry.Decode(reader)
-		if err = reader.Finish(); err == nil && listed.entry.UnfinishedMessages > 0 {
-			err = fmt.Errorf("%w: chain %d has %d unfinished messages", ErrNotDrained, listed.id, listed.entry.UnfinishedMessages)
+		listed, reader := ListedChain{ID: protocol.DecodeManifestKey(key), index: len(chains)}, codec.NewReader(value)
+		listed.Entry.Decode(reader)
+		if err = reader.Finish(); err == nil && listed.Entry.UnfinishedMessages > 0 {
+			err = fmt.Errorf("%w: chain %d has %d unfinished messages", ErrNotDrained, listed.ID, listed.Entry.UnfinishedMessages)
 		}
 		chains = append(chains, listed)
 		return err == nil
@@ -111,40 +111,42 @@ type converter struct {
 }
 
 // convertChains reorders chains, to read the heads in the order in which a store keeps them.
-func (c *converter) convertChains(chains []listedChain, runParallel func(int, func(int))) error {
-	slices.SortFunc(chains, func(a, b listedChain) int {
-		return cmp.Or(cmp.Compare(a.entry.BatchHeight, b.entry.BatchHeight), cmp.Compare(a.id, b.id))
+func (c *converter) convertChains(chains []ListedChain, runParallel func(int, func(int))) error {
+	slices.SortFunc(chains, func(a, b ListedChain) int {
+		return cmp.Or(cmp.Compare(a.Entry.BatchHeight, b.Entry.BatchHeight), cmp.Compare(a.ID, b.ID))
 	})
 	tasks := slices.Collect(slices.Chunk(chains, chainsPerTask))
 	errs := make([]error, len(tasks))
-	runParallel(len(tasks), func(task int) {
-		var scratch chainOutcomes
-		for _, listed := range tasks[task] {
-			if err := c.convertChain(listed, &scratch); err != nil {
-				errs[task] = fmt.Errorf("convert chain %d: %w", listed.id, err)
-				return
-			}
-		}
-	})
+	runParallel(len(tasks), func(index int) { errs[index] = c.runTask(tasks[index]) })
 	return cmp.Or(errs...)
 }
 
-func (c *converter) convertChain(listed listedChain, scratch *chainOutcomes) error {
-	data, err := c.source.ReadHead(listed.id, listed.entry.BatchHeight)
+func (c *converter) runTask(chains []ListedChain) error {
+	heads, err := c.source.ReadHeads(chains)
 	if err != nil {
 		return err
 	}
-	head, err := chain.DecodeHead(listed.id, listed.entry, data)
+	var scratch chainOutcomes
+	for index, listed := range chains {
+		if err := c.convertChain(listed, heads[index], &scratch); err != nil {
+			return fmt.Errorf("convert chain %d: %w", listed.ID, err)
+		}
+	}
+	return nil
+}
+
+func (c *converter) convertChain(listed ListedChain, data []byte, scratch *chainOutcomes) error {
+	head, err := chain.DecodeHead(listed.ID, listed.Entry, data)
 	if err != nil {
 		return err
 	}
 	snapshot := convertHead(&head)
 	c.state.Snapshots[listed.index] = snapshot
-	c.state.Leaves[listed.index] = manifest.Leaf{Chain: listed.id, Hash: new(snapshot.ComputeCheckpoint()).ComputeLeaf()}
+	c.state.Leaves[listed.index] = manifest.Leaf{Chain: listed.ID, Hash: new(snapshot.ComputeCheckpoint()).ComputeLeaf()}
 
 	*scratch = (*scratch)[:0]
 	err = head.IterateOutcomes(c.source, c.oldestID, func(id protocol.OperationID, outcome chain.Outcome) {
-		scratch.addOutcome(listed.id, id, &outcome)
+		scratch.addOutcome(listed.ID, id, &outcome)
 	})
 	c.outcomes[listed.index] = append(chainOutcomes(nil), *scratch...)
 	return err

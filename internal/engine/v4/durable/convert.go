@@ -3,6 +3,7 @@ package durable
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/ledger/convert"
@@ -34,8 +35,18 @@ type conversionSource struct {
 
 func (c conversionSource) ManifestPages() merkle.PageSource { return c.store.ManifestPages() }
 
-func (c conversionSource) ReadHead(id protocol.ChainID, height protocol.BatchHeight) ([]byte, error) {
-	return c.store.Read(c.store.LocateHead(id, height))
+func (c conversionSource) ReadHeads(chains []convert.ListedChain) (heads [][]byte, err error) {
+	cursorErr := c.store.UseCursor(func(cursor storage.Cursor) {
+		for _, listed := range chains {
+			head, readErr := cursor(new(c.store.LocateHead(listed.ID, listed.Entry.BatchHeight))[:])
+			if readErr != nil {
+				err = fmt.Errorf("read the checkpoint of chain %d: %w", listed.ID, readErr)
+				return
+			}
+			heads = append(heads, slices.Clone(head))
+		}
+	})
+	return heads, cmp.Or(cursorErr, err)
 }
 
 // convertSavepoint writes the chains of the converted state as the base of s.Rows, and loads that state.
