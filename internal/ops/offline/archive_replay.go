@@ -28,6 +28,7 @@ type partitionReplay struct {
 	// verifier learns the committee changes after the start from the batches.
 	verifier  *protocol.Verifier
 	scheduler *eventloop.Scheduler
+	engine    engine.Engine
 	ledger    engine.Executor
 	parent    *protocol.Header
 }
@@ -57,7 +58,7 @@ func (n *Node) startReplay(ctx context.Context, p *period, scratch *storage.Stor
 	}
 	r.readBatch = p.partition.newBatchReader(ctx, r.verifier)
 	loop := r.scheduler.NewLoop()
-	replayEngine, err := versions.NewEngine(versions.Config{
+	r.engine, err = versions.NewEngine(versions.Config{
 		Partition: partition, Verifier: r.verifier, Loop: loop, StoreLoop: loop, Store: r.store,
 		Logger: slog.Default(), Options: new(versions.DefaultOptions()),
 		ReadBatch: func(height protocol.BatchHeight) (*engine.Batch, error) {
@@ -67,7 +68,7 @@ func (n *Node) startReplay(ctx context.Context, p *period, scratch *storage.Stor
 	if err != nil {
 		return nil, err
 	}
-	if r.ledger, err = replayEngine.Open(engine.ExecutorConfig{}); err != nil {
+	if r.ledger, err = r.engine.Open(engine.ExecutorConfig{}); err != nil {
 		return nil, err
 	}
 	return r, r.replayTail()
@@ -127,6 +128,9 @@ func (r *partitionReplay) applyNextBatch(end time.Time) (hasApplied bool, err er
 }
 
 func (r *partitionReplay) executeBatch(batch *engine.Batch) error {
+	if err := r.convertIfDue(); err != nil {
+		return err
+	}
 	header := &batch.Certificate.Header
 	execution, err := r.ledger.Execute(header, batch.Body)
 	if err != nil {
@@ -149,6 +153,23 @@ func (r *partitionReplay) executeBatch(batch *engine.Batch) error {
 	r.BlockCount += counts.Blocks + counts.Checkpoints
 	r.OperationCount += counts.Operations
 	return r.saveState()
+}
+
+// convertIfDue replaces a ledger that has applied its last batch of protocol version 3.
+func (r *partitionReplay) convertIfDue() error {
+	convertible, isConvertible := r.ledger.(engine.ConvertibleExecutor)
+	if !isConvertible || !r.parent.Converts {
+		return nil
+	}
+	if !convertible.CompleteSavepoint() {
+		return fmt.Errorf("the savepoint at batch %d is incomplete, and cannot be converted to protocol version 4", r.parent.Height)
+	}
+	convertible.Close()
+	converted, err := r.engine.Open(engine.ExecutorConfig{})
+	if err == nil {
+		r.ledger = converted
+	}
+	return err
 }
 
 // saveState completes the ledger's saves, and deletes the versions that its latest savepoint does not need.

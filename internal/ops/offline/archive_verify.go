@@ -202,7 +202,7 @@ func (v *verification) verifyPeriod(ctx context.Context, p *period) error {
 	if err != nil {
 		return err
 	}
-	defer replay.ledger.Close()
+	defer func() { replay.ledger.Close() }()
 	for hasApplied := true; hasApplied && replay.BatchHeight < p.last; {
 		if hasApplied, err = replay.applyNextBatch(v.options.To); cmp.Or(ctx.Err(), err) != nil {
 			if err = fmt.Errorf("batch %d: %w", replay.BatchHeight+1, cmp.Or(ctx.Err(), err)); errors.Is(err, storage.ErrCorrupt) && len(p.partition.stores) == 0 {
