@@ -11,7 +11,7 @@ import (
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 )
 
-// accountModel is the state of an open chain of version 4, except for its balance, its unpaid bytes and its records.
+// accountModel is the state of an open chain, except for its balance, its unpaid bytes and its records.
 type accountModel struct {
 	kind      protocol.ChainKind
 	status    v4.Status
@@ -20,7 +20,9 @@ type accountModel struct {
 	// extension is nil while it is zero.
 	extension *v4.Extension
 	// The audit does not model records, so it cannot compute the state hash of a chain that has had one.
-	hasRecords, hasGenesisRecords bool
+	hasRecords bool
+	// hasUnknownLeaf reports that the audit cannot derive the checkpoint with which the chain has entered version 4.
+	hasUnknownLeaf bool
 }
 
 func (a *accountModel) getExtension() *v4.Extension {
@@ -28,6 +30,12 @@ func (a *accountModel) getExtension() *v4.Extension {
 		a.extension = &v4.Extension{}
 	}
 	return a.extension
+}
+
+func (a *accountModel) recordID(id protocol.OperationID) {
+	if bytes.Compare(id[:], a.highestID[:]) > 0 {
+		a.highestID = id
+	}
 }
 
 func (a *accountModel) listSubscribers() []protocol.ChainID {
@@ -48,13 +56,13 @@ func (a *accountModel) computeStateHash(id protocol.ChainID, balance protocol.Am
 	return state.ComputeHash(id)
 }
 
-func (m *version4Model) addGenesisAccount(account *genesis.Account) {
+func (p *partition) addGenesisAccount(account *genesis.Account) {
 	hasRecords := account.RecordBytes > 0
-	model := &accountModel{kind: account.Kind, owner: account.Owner, hasRecords: hasRecords, hasGenesisRecords: hasRecords}
-	if ids := account.AppendPastIDs(nil, &m.genesis.Parameters); len(ids) > 0 {
+	model := &accountModel{kind: account.Kind, owner: account.Owner, hasRecords: hasRecords, hasUnknownLeaf: hasRecords}
+	if ids := account.AppendPastIDs(nil, &p.genesis.Parameters); len(ids) > 0 {
 		model.highestID = ids[len(ids)-1]
 	}
-	row := &m.getChain(account.ID).row
+	row := &p.getChain(account.ID).row
 	if row.account = model; !hasRecords {
 		checkpoint := v4.Checkpoint{Chain: account.ID, StateHash: model.computeStateHash(account.ID, account.Balance, nil)}
 		row.leaf = checkpoint.ComputeLeaf()
@@ -166,10 +174,7 @@ func (m *version4Model) checkResult(block blockID, chain *chainModel, executed *
 		m.addViolation(CheckLedgerRules, "block %d of chain %d executed a %s operation, but the chain is not open", block.height, block.chain, operation.Kind)
 		return
 	}
-	account := chain.row.account
-	if bytes.Compare(operation.ID[:], account.highestID[:]) > 0 {
-		account.highestID = operation.ID
-	}
+	chain.row.account.recordID(operation.ID)
 	if executed.Result != expected.Result || executed.RecoveryTime != expected.RecoveryTime || executed.FirstID != expected.FirstID ||
 		!slices.Equal(executed.Subscribers, expected.Subscribers) ||
 		len(executed.Payout)+len(expected.Payout) > 0 && !bytes.Equal(protocol.AppendLegs(nil, executed.Payout), protocol.AppendLegs(nil, expected.Payout)) {

@@ -25,10 +25,6 @@ func (p *partition) applyBatch(batch *protocol.CertifiedBatch) {
 	if original == nil {
 		p.applyChannelBatch(batch)
 	} else {
-		if p.version4 == nil {
-			p.closeChannels()
-			p.version4 = newVersion4Model(p)
-		}
 		p.version4.applyBatch(original)
 	}
 	if change := batch.Body.EpochChange; change != nil && change.Block.FindCommitteeChange() != nil {

@@ -25,18 +25,6 @@ func (p *partition) applyChannelBatch(batch *protocol.CertifiedBatch) {
 	}
 }
 
-// closeChannels precedes the partition's first batch of version 4, into which no message may cross.
-func (p *partition) closeChannels() {
-	for id, chain := range p.chains {
-		if chain.outboxSize > 0 && p.hasFullModel {
-			p.addViolation(CheckOutboxes, "chain %d has %d unacknowledged messages at the change to protocol version 4", id, chain.outboxSize)
-		}
-		chain.outboxSize, chain.idleChannels = 0, nil
-	}
-	clear(p.outgoing)
-	clear(p.received)
-}
-
 func (p *partition) applyIncomingAck(ack protocol.Ack) {
 	key := channel{ack.Sender, ack.Recipient}
 	counters, known := p.getOutgoing(key)
@@ -77,7 +65,9 @@ func (p *partition) applyChannelBlock(block *protocol.Block, hash protocol.Hash)
 		p.applyOperation(id, &block.Operations[index].Operation, block.Operations[index].Result, block.Operations[index].Operation.Legs)
 	}
 	p.checkCauses(block)
-	p.appendBlock(p.getChain(block.Chain), id, blockEffect{block.Previous, hash, block.StateHash, change})
+	chain := p.getChain(block.Chain)
+	p.followAccount(block, chain)
+	p.appendBlock(chain, id, blockEffect{block.Previous, hash, block.StateHash, change})
 }
 
 func (p *partition) applyConsumed(block *protocol.Block) (total protocol.Amount) {

@@ -92,7 +92,7 @@ func (m *version4Model) checkManifest() {
 	for _, id := range slices.Sorted(maps.Keys(m.chains)) {
 		if row := &m.chains[id].row; !row.leaf.IsZero() {
 			leaves = append(leaves, manifestLeaf{id, row.leaf})
-		} else if row.account != nil && row.account.hasGenesisRecords {
+		} else if row.account != nil && row.account.hasUnknownLeaf {
 			return
 		}
 	}

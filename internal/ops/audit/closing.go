@@ -18,21 +18,21 @@ import (
 
 // A closing file is the magic of its format, the network ID, a timestamp, the two flags of closingFile, the model of each partition
 // after every batch up to that timestamp, and the SHA-256 of all that. It omits the operations that have expired.
-// Equal models have equal files. Format 1 has neither the flags nor the idle channels. Format 3 adds the
-// model of protocol version 4, and is written only if a partition has that version.
+// Equal models have equal files. Format 1 has neither the flags nor the idle channels. Format 3 adds the accounts and the
+// model of protocol version 4. It is written only if a partition has that version, and for an unfinished audit, which may reach it.
 var closingMagics = []string{1: "cairn closing 1\n", 2: "cairn closing 2\n", 3: "cairn closing 3\n"}
 
 // encodeClosing returns the current model, which must be that after every batch up to timestamp.
-func (a *auditor) encodeClosing(timestamp protocol.Timestamp) []byte {
+func (a *auditor) encodeClosing(timestamp protocol.Timestamp, isPartial bool) []byte {
 	format := 2
-	if slices.ContainsFunc(a.partitions, func(p *partition) bool { return p.version4 != nil }) {
+	if isPartial || slices.ContainsFunc(a.partitions, func(p *partition) bool { return p.version4 != nil }) {
 		format = 3
 	}
 	parts := make([][]byte, len(a.partitions))
 	_ = a.forEachPartition(func(p *partition) error {
 		parts[p.id] = p.appendModel(nil, timestamp)
 		if format == 3 {
-			parts[p.id] = codec.AppendOptional(parts[p.id], p.version4)
+			parts[p.id] = codec.AppendOptional(p.appendRows(parts[p.id]), p.version4)
 		}
 		return nil
 	})
@@ -160,7 +160,10 @@ func (a *auditor) loadClosing() (err error) {
 	reader := codec.NewReader(a.closing.models)
 	for _, p := range a.partitions {
 		p.decodeModel(reader)
-		if a.closing.format >= 3 && reader.ReadBool() {
+		if a.closing.format < 3 {
+			continue
+		}
+		if p.decodeRows(reader); reader.ReadBool() {
 			p.version4 = newVersion4Model(p)
 			p.version4.Decode(reader)
 		}

@@ -11,18 +11,44 @@ import (
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 )
 
-// AppendTo appends the part of a closing that follows the partition's appendModel. It has no element for
+// appendRows appends the part of a closing of format 3 that follows the partition's appendModel, in any protocol version.
+func (p *partition) appendRows(buffer []byte) []byte {
+	buffer = codec.AppendBool(buffer, p.hasAccounts)
+	for _, id := range slices.Sorted(maps.Keys(p.chains)) {
+		row := &p.chains[id].row
+		buffer = codec.AppendOptional(codec.AppendUvarint(buffer, row.batchHeight), row.account)
+	}
+	for _, key := range p.sortInFlight() {
+		buffer = codec.AppendUvarint(buffer, p.inFlight[key].senderHeight)
+	}
+	return buffer
+}
+
+func (p *partition) decodeRows(reader *codec.Reader) {
+	p.hasAccounts = reader.ReadBool()
+	for _, id := range slices.Sorted(maps.Keys(p.chains)) {
+		row := &p.chains[id].row
+		row.batchHeight = protocol.BatchHeight(reader.ReadUvarint())
+		row.account = codec.ReadOptional[accountModel](reader)
+	}
+	for _, key := range p.sortInFlight() {
+		message := p.inFlight[key]
+		message.senderHeight = protocol.BlockHeight(reader.ReadUvarint())
+		p.inFlight[key] = message
+	}
+}
+
+// AppendTo appends the part of a closing that follows the partition's appendRows. It has no element for
 // a pair of chains without a message in flight.
 func (m *version4Model) AppendTo(buffer []byte) []byte {
-	buffer = codec.AppendUvarint(codec.AppendBool(buffer, m.hasAccounts), m.generation)
+	buffer = codec.AppendUvarint(buffer, m.generation)
 	for _, id := range slices.Sorted(maps.Keys(m.chains)) {
 		row := &m.chains[id].row
-		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, row.batchHeight), row.uncoveredFrom)
-		buffer = codec.AppendOptional(append(buffer, row.leaf[:]...), row.account)
+		buffer = append(codec.AppendUvarint(buffer, row.uncoveredFrom), row.leaf[:]...)
 	}
 	for _, key := range m.sortInFlight() {
 		_, isParked := slices.BinarySearch(m.inbox.queues[key.channel], key.sequence)
-		buffer = codec.AppendBool(codec.AppendUvarint(buffer, m.inFlight[key].senderHeight), isParked)
+		buffer = codec.AppendBool(buffer, isParked)
 	}
 	for index := range m.streams {
 		buffer = m.congestion.peers[index].AppendTo(m.streams[index].appendTo(buffer))
@@ -32,20 +58,16 @@ func (m *version4Model) AppendTo(buffer []byte) []byte {
 	return m.keys.appendTo(codec.AppendInt64(buffer, m.controls.recoveryDelay))
 }
 
-// Decode reads a value written by AppendTo. It must follow the partition's decodeModel.
+// Decode reads a value written by AppendTo. It must follow the partition's decodeRows.
 func (m *version4Model) Decode(reader *codec.Reader) {
-	m.hasAccounts, m.generation = reader.ReadBool(), codec.ReadUnsigned[protocol.Generation](reader)
+	m.generation = codec.ReadUnsigned[protocol.Generation](reader)
 	for _, id := range slices.Sorted(maps.Keys(m.chains)) {
 		row := &m.chains[id].row
-		row.batchHeight = protocol.BatchHeight(reader.ReadUvarint())
 		m.checkpoints.setUncoveredFrom(row, protocol.BatchHeight(reader.ReadUvarint()))
 		reader.ReadFixed(row.leaf[:])
-		row.account = codec.ReadOptional[accountModel](reader)
 	}
 	for _, key := range m.sortInFlight() {
-		message := m.inFlight[key]
-		message.senderHeight = protocol.BlockHeight(reader.ReadUvarint())
-		if m.inFlight[key] = message; reader.ReadBool() {
+		if reader.ReadBool() {
 			m.inbox.addMessage(key)
 		}
 	}
@@ -109,7 +131,7 @@ func (p *prefixModel) decode(reader *codec.Reader) {
 // AppendTo implements codec.Encoder.
 func (a *accountModel) AppendTo(buffer []byte) []byte {
 	buffer = append(append(append(buffer, byte(a.kind), byte(a.status)), a.owner[:]...), a.highestID[:]...)
-	buffer = codec.AppendBool(codec.AppendBool(buffer, a.hasRecords), a.hasGenesisRecords)
+	buffer = codec.AppendBool(codec.AppendBool(buffer, a.hasRecords), a.hasUnknownLeaf)
 	return codec.AppendOptional(buffer, a.extension)
 }
 
@@ -119,12 +141,13 @@ func (a *accountModel) Decode(reader *codec.Reader) {
 	a.status = v4.Status(reader.ReadUint8())
 	reader.ReadFixed(a.owner[:])
 	reader.ReadFixed(a.highestID[:])
-	a.hasRecords, a.hasGenesisRecords = reader.ReadBool(), reader.ReadBool()
+	a.hasRecords, a.hasUnknownLeaf = reader.ReadBool(), reader.ReadBool()
 	a.extension = codec.ReadOptional[v4.Extension](reader)
 }
 
 // AppendTo implements codec.Encoder.
 func (s *stateModel) AppendTo(buffer []byte) []byte {
+	buffer = codec.AppendInt64(buffer, s.convertedAt)
 	buffer = s.segments.appendTo(s.refunds.appendTo(s.inbox.appendTo(buffer)))
 	buffer = codec.AppendCount(codec.AppendInt64(codec.AppendUvarint(buffer, s.expiredCount), s.coveredFrom), len(s.buckets))
 	for _, bucket := range s.buckets {
@@ -136,6 +159,7 @@ func (s *stateModel) AppendTo(buffer []byte) []byte {
 // Decode reads a value written by AppendTo.
 func (s *stateModel) Decode(reader *codec.Reader) {
 	*s = *newStateModel()
+	s.convertedAt = protocol.Timestamp(reader.ReadInt64())
 	s.inbox.decode(reader, inboxKeyBytes)
 	s.refunds.decode(reader, refundKeyBytes)
 	s.segments.decode(reader)

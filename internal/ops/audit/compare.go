@@ -39,9 +39,10 @@ func (p *partition) indexObservations() {
 
 // compareAtEqualHeight compares two answers, of which x has the lower first position.
 func (p *partition) compareAtEqualHeight(x, y *observation) {
-	if x.stateHash != y.stateHash || x.balance != y.balance {
-		p.addViolation(CheckEqualHashes, "chain %d at height %d has state hash %s and balance %d on %s, but %s and %d on %s",
-			x.chain, x.height, x.stateHash, x.balance, x.first.name, y.stateHash, y.balance, y.first.name)
+	if x.stateHash != y.stateHash && x.balance == y.balance && p.mayConvert() {
+		p.changedHashes = append(p.changedHashes, [2]*observation{x, y})
+	} else if x.stateHash != y.stateHash || x.balance != y.balance {
+		p.reportDifferentStates(x, y)
 	}
 	if x.outboxSize == unknownOutboxSize || y.outboxSize == unknownOutboxSize {
 		return
@@ -51,6 +52,11 @@ func (p *partition) compareAtEqualHeight(x, y *observation) {
 		p.addViolation(CheckOutboxes, "chain %d at height %d has %d outbox messages at batch %d on %s, but %d at batch %d on %s",
 			x.chain, x.height, x.outboxSize, x.last.batchHeight, x.last.name, y.outboxSize, y.first.batchHeight, y.first.name)
 	}
+}
+
+func (p *partition) reportDifferentStates(x, y *observation) {
+	p.addViolation(CheckEqualHashes, "chain %d at height %d has state hash %s and balance %d on %s, but %s and %d on %s",
+		x.chain, x.height, x.stateHash, x.balance, x.first.name, y.stateHash, y.balance, y.first.name)
 }
 
 // compareWithReplay checks the answers given at batchHeight, which the replay has just applied.

@@ -100,7 +100,7 @@ func (n *fakeNetwork) StreamBatches(_ context.Context, _ protocol.PartitionID, o
 		if apiconv.ParseBatchRanges(n.missingRanges).Contains(batch.Certificate.Header.Height) {
 			return errors.New("this archive lacks the batch")
 		}
-		if err := visit(batch); err != nil {
+		if err := visit(batch); err != nil || batch.Certificate.Header.Height == options.Last {
 			return err
 		}
 		if batch.Certificate.Header.Height == n.lastStreamedBatch {

@@ -55,6 +55,12 @@ type partition struct {
 	// inFlight holds the unconsumed messages to this partition's chains.
 	inFlight map[messageKey]timedMessage
 	controls controlModel
+	// hasAccounts reports that exactly the open chains have a rowModel.account.
+	hasAccounts bool
+	// convertedHeight is that of the last batch of version 3, if the replay has passed it.
+	convertedHeight protocol.BatchHeight
+	// changedHashes holds the pairs of answers, the earlier one first, that differ only if the conversion separates them.
+	changedHashes [][2]*observation
 	// version4 is nil while the partition has an earlier protocol version.
 	version4 *version4Model
 }
@@ -140,7 +146,7 @@ func newPartition(a *auditor, id protocol.PartitionID) *partition {
 		sentMessages:        make([][]timedMessage, a.genesis.PartitionCount),
 		inFlight:            map[messageKey]timedMessage{},
 	}
-	if a.genesis.Committee.HasVersion(protocol.Version4) {
+	if !a.mayConvert() {
 		p.version4 = newVersion4Model(p)
 	}
 	return p

@@ -41,6 +41,7 @@ type stateModel struct {
 	segments       prefixModel
 	expiredCount   uint64
 	coveredFrom    protocol.Timestamp
+	convertedAt    protocol.Timestamp
 	// buckets holds the segments that have not expired, oldest first.
 	buckets []outcomeBucket
 
@@ -130,7 +131,7 @@ func (s *stateModel) computeHash(congestion *congestionModel) protocol.Hash {
 	state := v4.PartitionState{
 		Peers: congestion.peers, Publishers: congestion.listPublishers(), Inbox: s.inbox.entries.Root(), Refunds: s.refunds.entries.Root(),
 		Outcomes: v4.LogState{Segments: s.segments.computePrefix(), ExpiredCount: s.expiredCount, CoveredFrom: s.coveredFrom},
-		Keys:     s.keysRoot,
+		Keys:     s.keysRoot, ConvertedAt: s.convertedAt,
 	}
 	return state.ComputeHash()
 }

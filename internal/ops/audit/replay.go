@@ -45,14 +45,14 @@ func (a *auditor) replayBatches(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := a.replayUntil(ledgerTimestamp, true); err != nil {
+	if err := a.replayUntil(ctx, ledgerTimestamp, true); err != nil {
 		return err
 	}
 	if a.options.SavePath != "" {
-		a.encodedClosing = a.encodeClosing(ledgerTimestamp)
+		a.encodedClosing = a.encodeClosing(ledgerTimestamp, false)
 	}
 	ledger := a.captureLedger(ledgerTimestamp)
-	if err := a.replayUntil(end, false); err != nil {
+	if err := a.replayUntil(ctx, end, false); err != nil {
 		return err
 	}
 	final := ledger
@@ -65,6 +65,8 @@ func (a *auditor) replayBatches(ctx context.Context) error {
 	_ = a.forEachPartition(func(p *partition) error {
 		p.checkUncertifiedObservations()
 		p.checkPagesAreComplete()
+		p.checkChangedHashes()
+		p.reportConversionLimits()
 		if !a.endsInThePast() {
 			p.checkClientResults()
 		}
@@ -88,7 +90,7 @@ func (a *auditor) replayBatches(ctx context.Context) error {
 
 // replayUntil applies the batches up to limit. Partitions advance together, one
 // replayWindow at a time, so that only the messages in flight are in memory.
-func (a *auditor) replayUntil(limit protocol.Timestamp, isClosing bool) error {
+func (a *auditor) replayUntil(ctx context.Context, limit protocol.Timestamp, isClosing bool) error {
 	for {
 		windowStart := protocol.Timestamp(math.MaxInt64)
 		for _, p := range a.partitions {
@@ -104,26 +106,48 @@ func (a *auditor) replayUntil(limit protocol.Timestamp, isClosing bool) error {
 			return nil
 		}
 		windowEnd := min(limit, windowStart.Add(replayWindow))
-		if err := a.forEachPartition(func(p *partition) error { return p.applyBatches(windowEnd) }); err != nil {
-			return err
-		}
-		_ = a.forEachPartition(func(p *partition) error {
-			p.matchMessages()
-			if p.version4 != nil {
-				p.version4.checkAcks()
+		// A channel and a stream can give two messages the same key, so the earlier versions go first.
+		for _, hasStreams := range []bool{false, true} {
+			if err := a.applyWindow(ctx, windowEnd, hasStreams); err != nil {
+				return err
 			}
-			return nil
-		})
+		}
 		if err := a.recordProgress(windowEnd, isClosing); err != nil {
 			return err
 		}
 	}
 }
 
-func (p *partition) applyBatches(limit protocol.Timestamp) error {
+// applyWindow applies the batches up to limit that have at least protocol version 4 or, without hasStreams, an earlier one.
+func (a *auditor) applyWindow(ctx context.Context, limit protocol.Timestamp, hasStreams bool) error {
+	if err := a.forEachPartition(func(p *partition) error { return p.applyBatches(ctx, limit, hasStreams) }); err != nil {
+		return err
+	}
+	return a.forEachPartition(func(p *partition) error {
+		p.matchMessages()
+		if p.version4 != nil {
+			p.version4.checkAcks()
+		}
+		return nil
+	})
+}
+
+func (p *partition) applyBatches(ctx context.Context, limit protocol.Timestamp, hasStreams bool) error {
 	for {
 		batch, err := p.feed.peekBatch(cut{limit, p.end.height})
-		if batch == nil {
+		if batch == nil || batch.Certificate.Header.HasVersion(protocol.Version4) != hasStreams {
+			return err
+		}
+		switch header := &batch.Certificate.Header; {
+		case hasStreams && p.version4 == nil:
+			err = p.convertModel(ctx)
+		case hasStreams || p.version4 == nil:
+		case p.hasFullModel:
+			err = fmt.Errorf("batch %d has protocol version %d, after version 4", header.Height, header.GetVersion())
+		default:
+			err = errUpgradeInProgress
+		}
+		if err != nil {
 			return err
 		}
 		p.applyBatch(batch)
@@ -190,7 +214,7 @@ func (a *auditor) captureLedger(timestamp protocol.Timestamp) *Ledger {
 	ledger := &Ledger{Time: (timestamp + 1).Time(), Supply: a.genesis.Supply, InFlight: []Payment{}, HasRestrictions: true}
 	for _, p := range a.partitions {
 		ledger.Restrictions = append(ledger.Restrictions, p.listRestrictions(timestamp)...)
-		ledger.HasRestrictions = ledger.HasRestrictions && (p.version4 == nil || p.version4.hasAccounts)
+		ledger.HasRestrictions = ledger.HasRestrictions && (p.version4 == nil || p.hasAccounts)
 		for id := range p.observations {
 			p.getChain(id)
 		}

@@ -106,7 +106,7 @@ func (a *auditor) recordProgress(timestamp protocol.Timestamp, isClosing bool) e
 	if len(a.report.Violations) > 0 {
 		return nil // A resumed audit must find them again.
 	}
-	return writeClosing(a.options.SavePath+PartialSuffix, a.encodeClosing(timestamp))
+	return writeClosing(a.options.SavePath+PartialSuffix, a.encodeClosing(timestamp, true))
 }
 
 // checkClosingIsContinued compares the closing's last header with the network's next one, which the replay may not reach.

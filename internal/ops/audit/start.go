@@ -16,8 +16,8 @@ import (
 func (a *auditor) startFromGenesis(ctx context.Context) error {
 	if a.accounts == nil {
 		a.addLimitation(CheckConservation, StatusPartial, "without the genesis accounts file, only the total of the opening balances was checked")
-		if a.genesis.Committee.HasVersion(protocol.Version4) {
-			a.addLimitation(CheckLedgerRules, StatusPartial, "without the genesis accounts file, results, actions and chains' state hashes were not recomputed")
+		if !a.mayConvert() {
+			a.reportMissingAccounts()
 		}
 	} else if err := a.loadGenesisState(); err != nil {
 		return err
@@ -30,20 +30,25 @@ func (a *auditor) startFromGenesis(ctx context.Context) error {
 	})
 }
 
+func (a *auditor) reportMissingAccounts() {
+	a.addLimitation(CheckLedgerRules, StatusPartial, "without the genesis accounts file, results, actions and chains' state hashes were not recomputed")
+}
+
 // loadGenesisState gives the model what the accounts define beside their balances.
 func (a *auditor) loadGenesisState() (err error) {
-	if !a.genesis.Committee.HasVersion(protocol.Version4) {
-		a.pastChannels, err = genesis.LoadPastChannels(a.accounts)
-		return err
+	if a.mayConvert() {
+		if a.pastChannels, err = genesis.LoadPastChannels(a.accounts); err != nil {
+			return err
+		}
 	}
 	for account, err := range a.accounts {
 		if err != nil {
 			return err
 		}
-		a.getPartition(account.ID).version4.addGenesisAccount(&account)
+		a.getPartition(account.ID).addGenesisAccount(&account)
 	}
 	for _, p := range a.partitions {
-		p.version4.hasAccounts = true
+		p.hasAccounts = true
 	}
 	return nil
 }
@@ -61,6 +66,11 @@ func (a *auditor) startFromClosing(ctx context.Context) error {
 func (a *auditor) startFromState(ctx context.Context) error {
 	for _, check := range []Check{CheckExactlyOnce, CheckOrder, CheckOutboxes} {
 		a.addLimitation(check, StatusPartial, "batches before the audit were not replayed; checked from state, message counters and new batches")
+	}
+	if a.mayConvert() {
+		if err := a.detectStreams(ctx); err != nil {
+			return err
+		}
 	}
 	timestamp := a.findLatestTimestamp()
 	err := a.forEachPartition(func(p *partition) error {
@@ -86,7 +96,7 @@ func (a *auditor) startFromState(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if a.genesis.Committee.HasVersion(protocol.Version4) {
+	if a.partitions[0].version4 != nil {
 		return a.listQueues(ctx)
 	}
 	return a.checkChannels(ctx)

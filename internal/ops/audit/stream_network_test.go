@@ -1,8 +1,10 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -21,6 +23,7 @@ import (
 	executor "github.com/corvane-pay/cairn/internal/ledger/v4/partition"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/accumulator"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
@@ -39,6 +42,13 @@ type streamNetwork struct {
 	now        protocol.Timestamp
 	partitions []*streamPartition
 	idCount    uint64
+	// epoch is the record under which batches of version 4 are built.
+	epoch protocol.EpochRecord
+	// submitEarlier, if set, takes the requests for the partitions that are not converted yet.
+	submitEarlier func(executor.Request) bool
+	// lastStreamedHeight, if positive, is followed by an error. positionVersion, if positive, is that of each position.
+	lastStreamedHeight protocol.BatchHeight
+	positionVersion    uint32
 
 	// The node's status has statusHeight, and its listings advance from listHeight by one batch in listStep calls.
 	statusHeight, listHeight, listStep int
@@ -111,7 +121,7 @@ func newStreamNetwork(t *testing.T, partitionCount int, accounts []genesis.Accou
 	document.Committee.ProtocolVersion, document.OutcomeRetention = protocol.Version4, 2*document.OperationTTL
 	document.Committee.ControllerKey, document.Committee.RecoveryDelay = controllerKey, recoveryDelay
 	require.NoError(t, genesis.CommitRows(document, genesis.IterateSlice(accounts)))
-	n := &streamNetwork{t: t, genesis: document, accounts: accounts, now: document.Timestamp}
+	n := &streamNetwork{t: t, genesis: document, epoch: document.Committee, accounts: accounts, now: document.Timestamp}
 	for id := range protocol.PartitionID(partitionCount) {
 		p := &streamPartition{
 			chains: map[protocol.ChainID]bool{}, pages: map[merkle.Hash][]byte{}, trees: make([]accumulator.Tree, partitionCount),
@@ -149,6 +159,9 @@ func (n *streamNetwork) submitOperation(operation protocol.Operation) protocol.O
 		operation.ID = n.newID()
 	}
 	request := executor.Request{Operation: &operation, Digest: operation.ComputeDigest(n.genesis.Network().ID)}
+	if n.submitEarlier != nil && n.submitEarlier(request) {
+		return operation.ID
+	}
 	p := n.partitions[n.genesis.PartitionOf(operation.Chain)]
 	switch row, details, err := p.ReadChain(operation.Chain); {
 	case operation.Kind == protocol.OperationOpenChain || operation.Quota != nil:
@@ -173,14 +186,17 @@ func (n *streamNetwork) submitTransfer(payer protocol.ChainID, legs ...protocol.
 // newInput offers every operation, message and ack that waits for partition id.
 func (n *streamNetwork) newInput(id protocol.PartitionID) *executor.Input {
 	p := n.partitions[id]
-	input := &executor.Input{Epoch: &n.genesis.Committee, Operations: p.pending, Arrivals: make([][]v4.Message, len(n.partitions))}
+	input := &executor.Input{Epoch: &n.epoch, Operations: p.pending, Arrivals: make([][]v4.Message, len(n.partitions))}
 	p.pending = nil
 	for peer, other := range n.partitions {
+		if other.Partition == nil {
+			continue
+		}
 		state := p.Streams().States()[peer]
 		page, err := other.OpenQueuePage(&id, binary.AppendUvarint(nil, state.Consumed.Length+1), -1)()
 		require.NoError(n.t, err)
 		input.Arrivals[peer] = page.Messages
-		if height := other.Header().Height; height > p.State().Peers[peer].Height {
+		if height := other.Header().Height; height > p.State().Peers[peer].Height && other.getLastHeader().HasVersion(protocol.Version4) {
 			consumed := page.Streams[id].Consumed
 			input.Acks = append(input.Acks, v4.Ack{
 				Partition: protocol.PartitionID(peer), Height: height, Length: consumed.Length, Bytes: consumed.Bytes,
@@ -206,8 +222,15 @@ func (n *streamNetwork) runRound(adjustInput func(*executor.Input)) {
 	}
 }
 
+func (p *streamPartition) getLastHeader() *protocol.Header {
+	if len(p.batches) == 0 {
+		return p.Header()
+	}
+	return &p.batches[len(p.batches)-1].Certificate.Header
+}
+
 func (n *streamNetwork) certifyBatch(p *streamPartition, input *executor.Input) {
-	parent := p.Header()
+	parent := p.getLastHeader()
 	header := &protocol.Header{Network: parent.Network, Partition: parent.Partition, Height: parent.Height + 1, Parent: parent.ComputeHash(), Timestamp: n.now}
 	var execution executor.Execution
 	require.NoError(n.t, p.Build(&execution, header, input))
@@ -264,8 +287,12 @@ func (n *streamNetwork) StreamBatches(
 	_ context.Context, id protocol.PartitionID, options client.StreamOptions, visit func(*protocol.CertifiedBatch) error,
 ) error {
 	for _, batch := range n.partitions[id].batches[options.After:] {
-		if err := visit(batch); err != nil {
+		height := batch.Certificate.Header.Height
+		if err := visit(batch); err != nil || height == options.Last {
 			return err
+		}
+		if height == n.lastStreamedHeight {
+			return errors.New("connection reset")
 		}
 	}
 	return nil
@@ -295,7 +322,11 @@ func (s streamNode) GetStatus(context.Context, *cairnv1.GetStatusRequest) (*cair
 
 func (s streamNode) GetPosition(context.Context, *cairnv1.GetPositionRequest) (*cairnv1.GetPositionResponse, error) {
 	n := s.network
-	return &cairnv1.GetPositionResponse{Position: n.buildPosition(n.getLastHeight())}, nil
+	position := n.buildPosition(n.getLastHeight())
+	position.Certificate = codec.Encode(&protocol.Certificate{
+		Header: protocol.Header{ProtocolVersion: cmp.Or(n.positionVersion, protocol.Version4)}, Phase: protocol.PhaseCommit,
+	})
+	return &cairnv1.GetPositionResponse{Position: position}, nil
 }
 
 // takeListing returns the partition's next answer, which precedes the last batch.
@@ -342,6 +373,12 @@ func (s streamNode) ListQueue(_ context.Context, request *cairnv1.ListQueueReque
 
 // runAudit audits the network up to the batch before its last, unless the heights of the node are set.
 func (n *streamNetwork) runAudit(options Options) *Report {
+	report, err := n.tryAudit(options)
+	require.NoError(n.t, err)
+	return report
+}
+
+func (n *streamNetwork) tryAudit(options Options) (*Report, error) {
 	if n.statusHeight == 0 {
 		n.statusHeight, n.listHeight = n.getLastHeight()-1, n.getLastHeight()-1
 	}
@@ -360,7 +397,5 @@ func (n *streamNetwork) runAudit(options Options) *Report {
 	if n.accounts != nil {
 		accounts = genesis.IterateSlice(n.accounts)
 	}
-	report, err := auditSource(n.t.Context(), n, accounts, options)
-	require.NoError(n.t, err)
-	return report
+	return auditSource(n.t.Context(), n, accounts, options)
 }

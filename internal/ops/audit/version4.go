@@ -21,10 +21,8 @@ type version4Model struct {
 	// keys is empty without hasFullModel.
 	keys keyModel
 	// state is nil if the partition's state at the start of the replay is unknown.
-	state *stateModel
-	// hasAccounts reports that exactly the open chains have a rowModel.account.
-	hasAccounts bool
-	generation  protocol.Generation
+	state      *stateModel
+	generation protocol.Generation
 
 	// uncheckedAcks holds the acks of the current replayWindow.
 	uncheckedAcks []timedAck
@@ -34,7 +32,7 @@ type version4Model struct {
 	buffer      []byte
 }
 
-// rowModel is the part of a chainModel that only version 4 has.
+// rowModel is the part of a chainModel that only the checks of version 4 need.
 type rowModel struct {
 	account *accountModel
 	// batchHeight is that of the latest block, or 0 if the replay has not seen it.
@@ -110,9 +108,17 @@ func (m *version4Model) checkHeader() {
 	}
 }
 
+// isKnownOpen relies on accounts or on a block of version 4, because a placeholder has blocks of earlier versions.
+func (m *version4Model) isKnownOpen(row *rowModel) bool {
+	if m.hasAccounts {
+		return row.account != nil
+	}
+	return !row.leaf.IsZero() || row.uncoveredFrom != 0
+}
+
 // applyUnopenedBlock applies the partition's answers to the messages for a chain that is not open.
 func (m *version4Model) applyUnopenedBlock(block *v4.Block) {
-	if chain := m.chains[block.Chain]; chain != nil && m.hasFullModel && (chain.height > 0 || chain.row.account != nil) {
+	if chain := m.chains[block.Chain]; chain != nil && m.isKnownOpen(&chain.row) {
 		m.addViolation(CheckLedgerRules, "batch %d treats chain %d as not open, but it is open", m.header.Height, block.Chain)
 	}
 	if change := m.consumeMessages(block, nil); change != 0 {

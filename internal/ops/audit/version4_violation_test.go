@@ -259,30 +259,17 @@ func TestDetectsViolationsOfVersion4FromState(t *testing.T) {
 
 // The fixture's last batch is replaced by one of version 4.
 func TestChangeToVersion4NeedsEmptyOutboxes(t *testing.T) {
-	for _, isDrained := range []bool{true, false} {
-		f := newFixture()
-		if isDrained {
-			f.bodies[2] = &protocol.Body{
-				Blocks:       []protocol.Block{{Chain: 3, Consumed: f.bodies[1].Blocks[1].Outgoing}},
-				IncomingAcks: []protocol.Ack{{Recipient: 1, Sequence: 2}, {Recipient: 2, Sequence: 1}, {Sender: 2, Recipient: 3, Sequence: 1}},
-			}
-		}
-		f.certifyBodies()
-		f.batches[3].Body.Original = &v4.Batch{}
-		header := &f.batches[3].Certificate.Header
-		header.ProtocolVersion, header.ReplayFrom = protocol.Version4, header.Height+1
-		header.MessagesRoot = v4.ComputeStreamsRoot(make([]v4.StreamState, 1))
-		for _, node := range f.nodes {
-			node.statusHeight, node.listHeight = 4, 4
-		}
-		f.batches = append(f.batches, &protocol.CertifiedBatch{Certificate: &protocol.Certificate{Header: protocol.Header{Timestamp: 5000}}})
-		report, err := f.runAudit(t)
-		require.NoError(t, err)
-		if isDrained {
-			require.NoError(t, report.Err())
-			require.Equal(t, 4, report.Counts.Batches)
-		} else {
-			requireViolation(t, report, CheckOutboxes, "at the change to protocol version 4")
-		}
+	f := newFixture()
+	f.certifyBodies()
+	f.batches[3].Body.Original = &v4.Batch{}
+	f.batches[3].Certificate.Header.ProtocolVersion = protocol.Version4
+	for _, node := range f.nodes {
+		node.statusHeight, node.listHeight = 4, 4
 	}
+	f.batches = append(f.batches, &protocol.CertifiedBatch{Certificate: &protocol.Certificate{Header: protocol.Header{Timestamp: 5000}}})
+	report, err := f.runAudit(t)
+	require.NoError(t, err)
+	requireViolation(t, report, CheckOutboxes, "unacknowledged messages at the change to protocol version 4")
+	requireViolation(t, report, CheckOutboxes, "is in flight at the change to protocol version 4")
+	requireViolation(t, report, CheckLedgerRules, "does not convert")
 }
