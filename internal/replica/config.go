@@ -35,6 +35,8 @@ type Options struct {
 	FetchTimeout time.Duration
 	// FetchBytes is the size at which a response with batches ends.
 	FetchBytes int
+	// MaxArchiveLagBatches is the most that an archive with an empty disk executes if its peers offer a later state.
+	MaxArchiveLagBatches int
 	// LogScrubInterval is the shortest time between the starts of two verifications
 	// of the whole log, and LogScrubBytesPerSecond the rate at which they read.
 	LogScrubInterval       time.Duration
@@ -58,6 +60,7 @@ func DefaultOptions() Options {
 		CensorshipTimeout:    3 * time.Second,
 		FetchTimeout:         time.Second,
 		FetchBytes:           4 << 20,
+		MaxArchiveLagBatches: 4096,
 
 		LogScrubInterval:       time.Minute,
 		LogScrubBytesPerSecond: 2 << 20,

@@ -53,15 +53,16 @@ func (r *Replica) fetchMissingBatches() {
 	r.fetchAncestors()
 	r.resumePruningWait()
 	fetcher, now := r.fetcher, r.config.Loop.Now()
+	holdsFetches := r.continueArchiveStart()
 	if r.startup.pivot == nil || r.fork.isRefuted || r.log.NextHeight() > r.getTargetCertificate().Header.Height {
 		fetcher.RecordProgress()
-		if r.startup.isRestoring && r.ledger != nil {
+		if r.startup.isRestoring && r.ledger != nil && !r.startup.archive.isSearching {
 			r.engine.CancelRestore()
 			r.startup.isRestoring = false
 		}
 		return
 	}
-	if !fetcher.IsRequestDue(now) || r.isLogQueueFull() {
+	if holdsFetches || !fetcher.IsRequestDue(now) || r.isLogQueueFull() {
 		return
 	}
 	if r.isRestoreBetter() {

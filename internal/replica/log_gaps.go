@@ -19,6 +19,10 @@ func newLogRefiller(r *Replica) logRefiller {
 				return nil // A restore goes first, and may make the batches unnecessary.
 			}
 			_, missing := r.listLogRanges()
+			if r.config.Archive && r.startup.restoredLogEnd > 0 && r.refiller.storedVotes.isPostponed() {
+				// The node's other partitions need the link first.
+				return missing.Subtract(protocol.NewBatchRanges(1, r.ledger.NextHeight()-1))
+			}
 			return missing
 		},
 		listSources: func() (sources []rangeSource) {

@@ -29,6 +29,7 @@ type startupState struct {
 	isRestoring     bool
 	isImporting     bool
 	hasTriedGenesis bool
+	archive         archiveStart
 	storeLoop       countingLoop
 	fenceReporter   fenceReporter
 	// quorumDurations is how long a quorum has run each stopped chain without interruption.
@@ -39,6 +40,7 @@ type startupState struct {
 func (r *Replica) recoverLog() error {
 	config, follower := &r.config, &r.follower
 	first, last := config.Log.Bounds()
+	r.startup.archive.isPending = config.Archive && config.Recovered.Empty
 	follower.decoded = map[protocol.BatchHeight]*engine.Batch{}
 	if config.Recovered.Damaged {
 		config.Logger.Error("the batch log is damaged; fetching the lost batches from peers", "last_height", last)
@@ -162,7 +164,7 @@ func (r *Replica) startRestore() {
 				r.config.Logger.Info("restoring from peers", "pivot", pivot.Header.Height, "replay_from", pivot.Header.ReplayFrom,
 					"late", r.engine.Progress().UsedLatePivot)
 				r.closeLedger(ErrNotReady)
-				r.startup.pivot = pivot
+				r.startup.pivot, r.startup.archive = pivot, archiveStart{}
 				if !r.canLogReplay(pivot) && !r.needsRefill(pivot) {
 					r.resetLog()
 				}
@@ -205,6 +207,8 @@ func (r *Replica) isPivotAcceptable(pivot *protocol.Certificate) bool {
 func (r *Replica) canContinueFrom(pivot *protocol.Certificate) bool {
 	height := pivot.Header.Height
 	switch {
+	case r.ledger != nil && r.startup.archive.isSearching:
+		return height >= r.ledger.NextHeight() && r.isArchiveFarBehind()
 	case r.ledger != nil:
 		return height >= r.log.NextHeight() && height > r.startup.pivot.Header.Height
 	case r.needsRefill(pivot):

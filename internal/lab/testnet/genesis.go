@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -60,7 +59,7 @@ func (s *Spec) writeGenesis(directory string, nodes []Node) error {
 	if err := versions.CommitAccounts(document, accounts); err != nil {
 		return err
 	}
-	accountsMode := fs.FileMode(config.PublicFileMode)
+	accountsMode := config.PublicFileMode
 	if s.DerivesAccounts {
 		accountsMode = config.PrivateFileMode
 	}

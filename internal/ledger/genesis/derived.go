@@ -24,8 +24,10 @@ const derivedFileHeader = "cairn accounts 3\n"
 const (
 	// maxDerivedKeys bounds the owner keys of a Derivation, which take 20 us each. It exceeds a node's key cache.
 	maxDerivedKeys = 1 << 20
-	// MaxDerivedAccounts and MaxDerivedRelays bound the fields of a Derivation.
-	MaxDerivedAccounts, MaxDerivedRelays = math.MaxInt32, 1 << 16
+	// MaxDerivedAccounts bounds Derivation.Count.
+	MaxDerivedAccounts = math.MaxInt32
+	// MaxDerivedRelays bounds Derivation.RelayIndexes.
+	MaxDerivedRelays = 1 << 16
 )
 
 // Derivation defines the accounts of a test network by a few numbers. Their IDs are pseudorandom, and cover all 64 bits.
