@@ -16,7 +16,7 @@ import (
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
-// maxAgreedChains is the size of a network above which one node lists each page of balances, instead of f+1.
+// maxAgreedChains is the size of a network above which one validator lists the balances, because the attestations of f+1 take 20 us per chain.
 const maxAgreedChains = 1 << 20
 
 // balanceModel derives every chain's balance from its opening balance and the results
@@ -114,8 +114,10 @@ func (m *balanceModel) compareBalances(closing *balanceListing) error {
 	return mismatches.buildError("balances differ from the results of the payments")
 }
 
-// listBalances reads the balance of every chain, at or after the batches of heads.
-func listBalances(ctx context.Context, network *client.Client, heads []PartitionSample, accounts []loadgen.Account) (*balanceListing, error) {
+// listBalances reads the balance of every chain, at or after the batches of heads. validator lists those of a large network.
+func listBalances(
+	ctx context.Context, network *client.Client, heads []PartitionSample, accounts []loadgen.Account, validator client.PublicKey,
+) (*balanceListing, error) {
 	chains := make([]client.ChainID, len(accounts))
 	for index := range accounts {
 		chains[index] = accounts[index].ID
@@ -123,7 +125,10 @@ func listBalances(ctx context.Context, network *client.Client, heads []Partition
 	listing := newBalanceListing(chains)
 	group, ctx := errgroup.WithContext(ctx)
 	for partition, head := range heads {
-		options := client.ReadOptions{MinBatchHeight: client.BatchHeight(head.BatchHeight), AllowStale: len(accounts) > maxAgreedChains}
+		options := client.ReadOptions{MinBatchHeight: client.BatchHeight(head.BatchHeight)}
+		if len(accounts) > maxAgreedChains {
+			options.Validator = &validator
+		}
 		group.Go(func() error {
 			return network.ListChains(ctx, client.PartitionID(partition), options, func(page *cairnv1.ListChainsResponse) error {
 				listing.addChains(page.Chains)

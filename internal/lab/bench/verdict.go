@@ -46,7 +46,8 @@ func (s *Session) readIdleBalances(ctx context.Context, idleTimeout time.Duratio
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.config.Timeout)
 	defer cancel()
-	return listBalances(ctx, s.client, s.monitor.buildSample().Partitions, s.accounts)
+	validators := s.listValidators() // The last is always a joiner.
+	return listBalances(ctx, s.client, s.monitor.buildSample().Partitions, s.accounts, validators[len(validators)-1][0].Key)
 }
 
 // beginMeasurement starts to observe the nodes, ages the network and reads the opening
