@@ -12,8 +12,8 @@ import (
 type ChainReader interface {
 	// ReadChain may read the store.
 	ReadChain(id protocol.ChainID) (Chain, error)
-	// ReadCheckpoint describes the latest checkpoint of a chain. A chain that has none yet gives ErrUnknownChain.
-	ReadCheckpoint(id protocol.ChainID) (CheckpointSummary, error)
+	// ReadCheckpoint identifies the latest checkpoint of a chain. A chain that has none yet gives ErrUnknownChain.
+	ReadCheckpoint(id protocol.ChainID) (CheckpointLoader, error)
 	// TakeChainHandles identifies the versions of ids without a read of the store. It may retain ids.
 	// Only with needsProofs may the caller use Checkpoint.Prove.
 	TakeChainHandles(ids []protocol.ChainID, needsProofs bool) ChainHandles
@@ -136,6 +136,8 @@ type Checkpoint interface {
 // CheckpointSummary describes a checkpoint block.
 type CheckpointSummary struct {
 	protocol.ManifestEntry
-	// CountUnfinishedBlocks may read the whole unfinished record. Any goroutine may call it.
-	CountUnfinishedBlocks func() (int, error)
+	UnfinishedBlocks int
 }
+
+// CheckpointLoader may read the store. Any goroutine may call it.
+type CheckpointLoader func() (CheckpointSummary, error)

@@ -55,7 +55,8 @@ func (r *Replica) findVotingFailure() error {
 	if err := r.machine.Err(); errors.Is(err, consensus.ErrConflictingCertificates) {
 		return err
 	}
-	return r.log.Err()
+	// The partitions of a node share the store, so another one's write can have failed it (P3).
+	return cmp.Or(r.log.Err(), r.config.Store.Err())
 }
 
 // processRequest does the next thing that the machine or the log waits for,

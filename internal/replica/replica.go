@@ -133,10 +133,6 @@ func (r *Replica) Start() {
 func (r *Replica) Timing() *timing.Recorder { return r.timing }
 
 func (r *Replica) runMaintenance() {
-	if err := r.config.Store.Err(); err != nil {
-		r.stopPartition(err)
-		return
-	}
 	r.config.RestoreBudget.GetFlowController().RecordTick(r.config.Loop.Now(), r.options.MaintenanceInterval)
 	r.acceptOutgoingEpoch()
 	r.pollEpochs()

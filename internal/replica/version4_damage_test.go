@@ -198,3 +198,43 @@ func TestVersion4ExecutesAChainThatIsRepairedBeforeTheVote(t *testing.T) {
 		})
 	}
 }
+
+func TestVersion4ScrubFetchesADamagedPageOfTheInbox(t *testing.T) {
+	c := launchCluster(t, nil)
+	n := c.nodes[0]
+	c.stopChain(1, c.nodes[2], c.nodes[3])
+	require.NoError(t, n.submitOperation(c.newTransfer(0, 1, 0)).Err)
+	c.waitUntil("parked message", func() bool { return n.Status().Inbox.ParkedMessages > 0 })
+	c.RunFor(3 * c.committee.Network.SavepointInterval)
+	keys, err := n.config.Store.ListChainPages(protocol.AdminChain)
+	require.NoError(t, err)
+	require.Len(t, keys, 1)
+	require.NoError(t, n.engine.Write([]storage.Mutation{{Key: keys[0][:], Value: []byte("damaged")}}))
+	scrub := func() error { return n.ScrubChains(func(int) error { return nil }) }
+
+	require.ErrorContains(t, scrub(), "inbox")
+	c.RunFor(time.Second)
+
+	require.NoError(t, scrub())
+	require.Zero(t, n.Status().Restore.StartTime)
+}
+
+func TestVersion4ServesAndSignsNothingOnceAnotherWriteHasFailedTheStore(t *testing.T) {
+	c := launchCluster(t, nil)
+	n := c.nodes[0]
+	_, isServed := n.PeekChain(0, false)
+	require.True(t, isServed)
+
+	n.faults.Set(fault.Settings{FileSystem: fault.FileSystemSettings{WriteError: 1}})
+	require.Error(t, n.engine.Write([]storage.Mutation{{Key: []byte("another partition")}}))
+	n.faults.Set(fault.Settings{})
+
+	_, isServed = n.PeekChain(0, false)
+	require.False(t, isServed)
+	require.Nil(t, n.PeekAccounts([]protocol.ChainID{0}, make([]engine.AccountHead, 1)))
+	require.Error(t, n.findVotingFailure())
+	var readErr error
+	n.Read(func(_ *View, err error) { readErr = err })
+	c.RunFor(time.Millisecond)
+	require.ErrorIs(t, readErr, ErrStopped)
+}

@@ -27,6 +27,9 @@ func (v *View) MayHaveCommittedNext() bool {
 // Read calls read with a view, or with ErrNotReady or ErrStopped.
 func (r *Replica) Read(read func(view *View, err error)) {
 	r.config.Loop.Post(func() {
+		if r.config.Store.Err() != nil {
+			r.runTask(func() {}) // It stops the partition.
+		}
 		if err := r.checkServing(); err != nil {
 			read(nil, err)
 			return
@@ -38,7 +41,7 @@ func (r *Replica) Read(read func(view *View, err error)) {
 // PeekChain returns, without waiting for the loop, the view of a handle taken
 // within Read. If it reports false, only Read can give the answer or the refusal.
 func (r *Replica) PeekChain(id protocol.ChainID, needsProof bool) (view engine.ChainView, ok bool) {
-	if ledger := r.servingLedger.Load(); ledger != nil {
+	if ledger := r.servingLedger.Load(); ledger != nil && r.config.Store.Err() == nil {
 		return (*ledger).PeekChain(id, needsProof)
 	}
 	return view, false
@@ -46,7 +49,7 @@ func (r *Replica) PeekChain(id protocol.ChainID, needsProof bool) (view engine.C
 
 // PeekAccounts is engine.AccountPeeker.PeekAccounts. If it returns nil, only Read can give the answer or the refusal.
 func (r *Replica) PeekAccounts(ids []protocol.ChainID, heads []engine.AccountHead) *protocol.Certificate {
-	if ledger := r.servingLedger.Load(); ledger != nil {
+	if ledger := r.servingLedger.Load(); ledger != nil && r.config.Store.Err() == nil {
 		if peeker, canPeek := (*ledger).(engine.AccountPeeker); canPeek {
 			return peeker.PeekAccounts(ids, heads)
 		}

@@ -75,13 +75,16 @@ func (x *Executor) ReadChain(id protocol.ChainID) (engine.Chain, error) {
 }
 
 // ReadCheckpoint implements engine.ChainReader.
-func (x *Executor) ReadCheckpoint(id protocol.ChainID) (engine.CheckpointSummary, error) {
+func (x *Executor) ReadCheckpoint(id protocol.ChainID) (engine.CheckpointLoader, error) {
 	version, block, err := x.Ledger.ReadCheckpoint(id)
 	if err != nil {
-		return engine.CheckpointSummary{}, err
+		return nil, err
 	}
-	entry := protocol.NewManifestEntry(block, version.BlockHash(), version.BatchHeight())
-	return engine.CheckpointSummary{ManifestEntry: entry, CountUnfinishedBlocks: version.CountUnfinishedBlocks}, nil
+	return func() (engine.CheckpointSummary, error) {
+		blockCount, err := version.CountUnfinishedBlocks()
+		entry := protocol.NewManifestEntry(block, version.BlockHash(), version.BatchHeight())
+		return engine.CheckpointSummary{ManifestEntry: entry, UnfinishedBlocks: blockCount}, err
+	}, nil
 }
 
 // PeekChain implements engine.ChainReader.

@@ -21,8 +21,6 @@ import (
 // maxQueuedSavepoints is the backlog at which commits wait for the store even if their batches are small.
 const maxQueuedSavepoints = 1024
 
-var errMergeCanceled = errors.New("the executor is closed")
-
 // saver collects the checkpoints of an interval in memory, and writes each savepoint outside the loop, one at a time.
 // It implements partition.Saver.
 type saver struct {
@@ -262,14 +260,9 @@ func (s *saver) startMerge() {
 		return
 	}
 	s.isMerging = true
-	checkCanceled := func(int) error {
-		if s.isMergeCanceled.Load() {
-			return errMergeCanceled
-		}
-		return nil
-	}
+	pacer := &mergePacer{rows: rows, isCanceled: &s.isMergeCanceled, now: s.state.config.StoreLoop.Now}
 	var err error
-	s.state.config.StoreLoop.Offload(func() { err = rows.Merge(checkCanceled) }, func() {
+	s.state.config.StoreLoop.Offload(func() { err = rows.Merge(pacer.waitAfterWrite) }, func() {
 		s.isMerging = false
 		if err != nil && s.state.isActive() {
 			s.state.config.Logger.Warn("cannot merge the savepoint files", "error", err)

@@ -186,17 +186,28 @@ func (s *scrubber) scrubSegments(lease *savepoint.Lease) error {
 	return nil
 }
 
-// scrubPartitionMaps writes the refunds and the idempotency keys again from memory. Only a restore can replace a page of the inbox.
+// scrubPartitionMaps writes the refunds and the idempotency keys again from memory. Memory lacks the stored pages of the inbox,
+// so those come from peers, and the pass fails until a later one finds them intact.
 func (s *scrubber) scrubPartitionMaps(lease *savepoint.Lease) (inboxErr error) {
 	for _, root := range durable.ListPartitionMaps(new(decodePartitionState(lease))) {
 		switch err := s.scrubMap(lease.Height, root.ID, root.Ref); {
 		case err == nil || s.waitErr != nil:
 		case root.ID == durable.Inbox:
-			inboxErr = fmt.Errorf("partition %d restores from its peers at its next start: %w", s.state.config.Partition, err)
+			inboxErr = fmt.Errorf("partition %d fetches damaged pages of its inbox from its peers: %w", s.state.config.Partition, err)
+			s.postRepair(s.fetchInbox)
 		default:
 			s.state.config.Logger.Warn("saving a damaged map again", "map", root.ID.String(), "error", err)
 			s.postRepair(func() { s.saver.current.damagedMaps = append(s.saver.current.damagedMaps, root.ID) })
 		}
 	}
 	return inboxErr
+}
+
+func (s *scrubber) fetchInbox() {
+	root := durable.MapRoot{ID: durable.Inbox, Ref: s.saver.stored.getRoot(durable.Inbox)}
+	s.state.engine.FetchPartitionMap(root, func(err error) {
+		if err != nil {
+			s.state.config.Logger.Warn("cannot fetch the damaged pages of the inbox", "error", err)
+		}
+	})
 }

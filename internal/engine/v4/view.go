@@ -195,16 +195,21 @@ func (r *reader) ReadChain(id protocol.ChainID) (engine.Chain, error) {
 	return version, nil
 }
 
-// ReadCheckpoint implements engine.ChainReader. A checkpoint since the latest savepoint needs no read of the store.
-func (r *reader) ReadCheckpoint(id protocol.ChainID) (engine.CheckpointSummary, error) {
+// ReadCheckpoint implements engine.ChainReader.
+func (r *reader) ReadCheckpoint(id protocol.ChainID) (engine.CheckpointLoader, error) {
 	version, err := r.loadVersion(id, false)
 	if err != nil {
-		return engine.CheckpointSummary{}, err
+		return nil, err
 	}
 	if version.checkpoint.leaf.Hash.IsZero() {
-		return engine.CheckpointSummary{}, newUnknownChainError(id)
+		return nil, newUnknownChainError(id)
 	}
-	snapshot, err := r.saver.readSnapshot(version.checkpoint.leaf)
+	return version.checkpoint.loadSummary, nil
+}
+
+// loadSummary needs no read of the store for a checkpoint since the latest savepoint.
+func (c *checkpoint) loadSummary() (engine.CheckpointSummary, error) {
+	snapshot, err := c.saver.readSnapshot(c.leaf)
 	if err != nil {
 		return engine.CheckpointSummary{}, err
 	}
@@ -215,13 +220,11 @@ func (r *reader) ReadCheckpoint(id protocol.ChainID) (engine.CheckpointSummary, 
 	if snapshot.Extension != nil {
 		entry.SnapshotBytes += snapshot.Extension.Records.Bytes
 	}
-	return engine.CheckpointSummary{ManifestEntry: entry, CountUnfinishedBlocks: func() (int, error) {
-		heights := map[protocol.BlockHeight]bool{}
-		for index := range snapshot.Unfinished {
-			heights[snapshot.Unfinished[index].BlockHeight] = true
-		}
-		return len(heights), nil
-	}}, nil
+	heights := map[protocol.BlockHeight]bool{}
+	for index := range snapshot.Unfinished {
+		heights[snapshot.Unfinished[index].BlockHeight] = true
+	}
+	return engine.CheckpointSummary{ManifestEntry: entry, UnfinishedBlocks: len(heights)}, nil
 }
 
 // PeekChain implements engine.ChainReader.

@@ -22,16 +22,16 @@ func (p *partition) checkpointChain(ctx context.Context, request *cairnv1.Checkp
 	if err != nil {
 		return nil, err
 	}
-	latest, _, err := readState(ctx, p, nil, func(view *replica.View) (engine.CheckpointSummary, error) { return view.ReadCheckpoint(id) })
+	load, _, err := readState(ctx, p, nil, func(view *replica.View) (engine.CheckpointLoader, error) { return view.ReadCheckpoint(id) })
 	if err != nil {
 		return nil, err
 	}
-	unfinishedBlocks, err := latest.CountUnfinishedBlocks()
+	latest, err := load()
 	return &cairnv1.CheckpointChainResponse{
 		Height:             uint64(latest.Height),
 		BatchHeight:        uint64(latest.BatchHeight),
 		BlockHash:          latest.BlockHash.String(),
-		UnfinishedBlocks:   uint64(unfinishedBlocks),
+		UnfinishedBlocks:   uint64(latest.UnfinishedBlocks),
 		UnfinishedMessages: latest.UnfinishedMessages,
 		SnapshotBytes:      latest.SnapshotBytes,
 	}, err

@@ -49,6 +49,13 @@ func (s *Store) IsMergeDue() bool {
 	return s.findDueInputs() != nil
 }
 
+// IsMergeUrgent reports that saves have added so many tables that a running merge should not pause. It does not block.
+func (s *Store) IsMergeUrgent() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.chainTables) > 1+2*maxDeltas
+}
+
 // findDueInputs needs s.mutex.
 func (s *Store) findDueInputs() []*table {
 	if s.isMerging || len(s.savepoints) == 0 || s.damagedAt == s.savepoints[len(s.savepoints)-1] {

@@ -22,7 +22,7 @@ type FetchedChain struct {
 	SurplusPages []storage.Key
 }
 
-// repair fetches one checkpoint and its records while the partition runs. It implements job.
+// repair fetches one checkpoint and its records, or one map of the partition, while the partition runs. It implements job.
 type repair struct {
 	download  *download
 	done      func(*FetchedChain, error)
@@ -38,6 +38,32 @@ type repair struct {
 // statesync.ErrNoSource unless a peer has the checkpoint in the node's latest savepoint, or in one of its own latest.
 // If a restore chooses a pivot meanwhile, it ends without calling done.
 func (s *Service) FetchChain(leaf manifest.Leaf, done func(*FetchedChain, error)) {
+	r := &repair{done: done}
+	r.assembler = pieces.NewAssembler(r.keepSnapshot)
+	r.assembler.ExpectChain(leaf)
+	s.startRepair(r, func() ([]*unit, error) {
+		keys, err := s.listMapKeys(leaf.Chain, durable.RecordsOf(leaf.Chain))
+		// With its pending deletion canceled, any page can be reused.
+		for index := 0; index < len(keys) && err == nil; index++ {
+			err = s.config.Store.Pages.RevivePage(keys[index])
+		}
+		r.pages = newPageFetcher(&s.config, keys)
+		return planMissingChains([]pieces.MissingChain{{Leaf: leaf}}, 1), err
+	})
+}
+
+// FetchPartitionMap replaces the damaged and missing pages of root, a map of the latest savepoint that belongs to no chain. It ends like FetchChain.
+func (s *Service) FetchPartitionMap(root durable.MapRoot, done func(error)) {
+	r := &repair{done: func(_ *FetchedChain, err error) { done(err) }, hasPlannedRecords: true}
+	s.startRepair(r, func() ([]*unit, error) {
+		keys, err := s.listMapKeys(protocol.AdminChain, root.ID)
+		r.pages = newPageFetcher(&s.config, keys)
+		return r.pages.planUnits([]durable.MapRoot{root}, true), err
+	})
+}
+
+// startRepair runs prepare outside the loop, and fetches its units.
+func (s *Service) startRepair(r *repair, prepare func() ([]*unit, error)) {
 	config := &s.config
 	var sources []protocol.PublicKey
 	if config.Sender != nil && s.restore == nil {
@@ -49,14 +75,11 @@ func (s *Service) FetchChain(leaf manifest.Leaf, done func(*FetchedChain, error)
 	if len(sources) == 0 || len(savepoints) == 0 {
 		config.Loop.Post(func() {
 			if !s.isClosed {
-				done(nil, statesync.ErrNoSource)
+				r.done(nil, statesync.ErrNoSource)
 			}
 		})
 		return
 	}
-	r := &repair{done: done}
-	r.assembler = pieces.NewAssembler(r.keepSnapshot)
-	r.assembler.ExpectChain(leaf)
 	// A lease on an earlier savepoint also keeps the later ones. A peer holds one for each node, so repairs share the oldest.
 	height := savepoints[len(savepoints)-1].Height()
 	if len(s.downloads) > 0 {
@@ -66,25 +89,21 @@ func (s *Service) FetchChain(leaf manifest.Leaf, done func(*FetchedChain, error)
 	// Repairs come last, because a restore keeps a whole partition from voting.
 	r.download.rank, r.download.progress = math.MaxInt, s.pivots.GetProgress()
 	s.scheduleLeaseRenewal()
+	var units []*unit
 	var err error
-	config.Loop.Offload(func() { r.pages, err = s.preparePages(leaf.Chain) }, func() {
+	config.Loop.Offload(func() { units, err = prepare() }, func() {
 		if err != nil {
 			r.download.fail(err)
 		}
-		r.download.addUnits(planMissingChains([]pieces.MissingChain{{Leaf: leaf}}, 1))
+		r.download.addUnits(units)
 	})
 }
 
-// preparePages cancels the pending deletion of every page of chain, so that any can be reused.
-func (s *Service) preparePages(chain protocol.ChainID) (*pageFetcher, error) {
-	store := s.config.Store
-	keys, err := store.Pages.ListChainPages(chain)
-	records := store.LocatePage(durable.RecordsOf(chain), merkle.Ref{})
-	keys = slices.DeleteFunc(keys, func(key storage.Key) bool { return !key.HasSameMap(records) })
-	for index := 0; index < len(keys) && err == nil; index++ {
-		err = store.Pages.RevivePage(keys[index])
-	}
-	return newPageFetcher(&s.config, keys), err
+// listMapKeys returns the keys of the stored pages of the map id, which is stored under chain.
+func (s *Service) listMapKeys(chain protocol.ChainID, id durable.MapID) ([]storage.Key, error) {
+	keys, err := s.config.Store.Pages.ListChainPages(chain)
+	first := s.config.Store.LocatePage(id, merkle.Ref{})
+	return slices.DeleteFunc(keys, func(key storage.Key) bool { return !key.HasSameMap(first) }), err
 }
 
 // scheduleLeaseRenewal keeps the lease of the repairs at every peer, also while they verify local pages and request nothing.

@@ -118,3 +118,23 @@ func TestRepairDeletesNoPageBeforeASavepointHasTheChain(t *testing.T) {
 	node.saveRecords(9, fetched, savedRoot)
 	require.True(t, maps.Equal(savedPages, network.hashPages(node.stores[0])))
 }
+
+func TestRepairReplacesOnlyTheDamagedPagesOfTheInbox(t *testing.T) {
+	network := newSmallNetwork(t)
+	node := network.addSources(3)[0]
+	keys, err := node.services[0].listMapKeys(protocol.AdminChain, durable.Inbox)
+	require.NoError(t, err)
+	require.Greater(t, len(keys), 4)
+	require.NoError(t, node.disk.engine.Write([]storage.Mutation{{Key: keys[1][:], Value: []byte("damaged")}, {Key: keys[len(keys)-1][:]}}))
+
+	isDone := false
+	node.services[0].FetchPartitionMap(durable.MapRoot{ID: durable.Inbox, Ref: network.executor.State().Inbox}, func(err error) {
+		require.NoError(t, err)
+		isDone = true
+	})
+
+	require.True(t, network.scheduler.RunUntil(time.Minute, func() bool { return isDone }))
+	require.True(t, maps.Equal(network.hashPages(network.stores[0]), network.hashPages(node.stores[0])))
+	require.Less(t, node.readBytes, 100<<10)
+	node.requireIdleBudget()
+}
