@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/async"
@@ -11,33 +12,46 @@ import (
 
 // balanceQueue merges the concurrent balance reads of one partition. A read joins only
 // a request that has not been sent, so it shows everything that the client saw before it.
+//
+// The callers of one request wake together, and would queue at any lock that they take afterwards. So they take none.
 type balanceQueue struct {
 	client    *Client
 	partition PartitionID
 	notify    chan struct{}
+	// callCount counts all calls of readBalance, and returnCount those that have returned.
+	callCount, returnCount atomic.Int64
 
 	mutex sync.Mutex
 	// unsent holds the reads that sendReads has not started. Callers join the last.
-	unsent []*sharedBalanceRead
-	// callCount counts all calls of readBalance, and activeCount those that have not returned.
-	callCount, activeCount int
+	unsent   []*sharedBalanceRead
+	isClosed bool
 }
 
-// sharedBalanceRead is canceled when its last caller returns.
+// sharedBalanceRead is canceled when its last reference ends. Each caller has one, and the queue until it sends the read.
 type sharedBalanceRead struct {
 	*balanceRead
-	ctx         context.Context
-	cancel      context.CancelFunc
-	indexes     map[ChainID]int
-	callerCount int
+	ctx            context.Context
+	cancel         context.CancelFunc
+	indexes        map[ChainID]int
+	referenceCount atomic.Int64
+}
+
+func (r *sharedBalanceRead) releaseReference() {
+	if r.referenceCount.Add(-1) == 0 {
+		r.cancel()
+	}
 }
 
 func (q *balanceQueue) readBalance(ctx context.Context, id ChainID) (Balance, error) {
 	read, index := q.joinRead(id)
-	defer q.leaveRead(read)
-	err := q.waitForSignal(ctx, read.attested)
+	if read == nil {
+		return Balance{}, cairnv1.ConvertError(errClosed)
+	}
+	defer q.returnCount.Add(1)
+	defer read.releaseReference()
+	err := waitForSignal(ctx, read.attested)
 	if err == nil && read.needsProof[index] {
-		err = q.waitForSignal(ctx, read.finished)
+		err = waitForSignal(ctx, read.finished)
 	}
 	if err != nil {
 		return Balance{}, cairnv1.ConvertError(err)
@@ -45,30 +59,31 @@ func (q *balanceQueue) readBalance(ctx context.Context, id ChainID) (Balance, er
 	return read.results[index].balance, read.results[index].err
 }
 
-func (q *balanceQueue) waitForSignal(ctx context.Context, signal <-chan struct{}) error {
+func waitForSignal(ctx context.Context, signal <-chan struct{}) error {
 	select {
 	case <-signal:
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
-	case <-q.client.ctx.Done():
-		return errClosed
 	}
 }
 
-// joinRead returns an unsent read that has chain id, and its index there.
+// joinRead returns an unsent read that has chain id, and its index there. It returns nil after Close.
 func (q *balanceQueue) joinRead(id ChainID) (read *sharedBalanceRead, index int) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
+	if q.isClosed {
+		return nil, 0
+	}
+	q.callCount.Add(1)
 	if len(q.unsent) > 0 {
 		read = q.unsent[len(q.unsent)-1]
 	}
-	if read == nil || read.callerCount == 0 || len(read.ids) == cairnv1.MaxReadItems {
+	if read == nil || len(read.ids) == cairnv1.MaxReadItems {
 		read = &sharedBalanceRead{balanceRead: newBalanceRead(q.client, q.partition, ReadOptions{}), indexes: map[ChainID]int{}}
 		read.ctx, read.cancel = context.WithCancel(q.client.ctx)
-		if read.ctx.Err() == nil { // After Close, nothing empties the queue.
-			q.unsent = append(q.unsent, read)
-		}
+		read.referenceCount.Store(1)
+		q.unsent = append(q.unsent, read)
 		async.SendSignal(q.notify)
 	}
 	index, isListed := read.indexes[id]
@@ -77,35 +92,25 @@ func (q *balanceQueue) joinRead(id ChainID) (read *sharedBalanceRead, index int)
 		read.indexes[id] = index
 		read.ids = append(read.ids, id)
 	}
-	read.callerCount++
-	q.callCount++
-	q.activeCount++
+	read.referenceCount.Add(1)
 	return read, index
 }
 
-func (q *balanceQueue) leaveRead(read *sharedBalanceRead) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.activeCount--
-	if read.callerCount--; read.callerCount == 0 {
-		read.cancel()
-	}
-}
-
-// sendReads starts the reads until ctx ends.
+// sendReads starts the reads until ctx ends, and then the remaining ones, which fail.
 func (q *balanceQueue) sendReads(ctx context.Context) {
-	for {
+	for isClosed := false; !isClosed; {
 		select {
 		case <-ctx.Done():
-			return
+			isClosed = true
 		case <-q.notify:
+			q.waitForCallers(ctx)
 		}
-		q.waitForCallers(ctx)
 		q.mutex.Lock()
 		reads := q.unsent
-		q.unsent = nil
+		q.unsent, q.isClosed = nil, isClosed
 		q.mutex.Unlock()
 		for _, read := range reads {
+			read.releaseReference()
 			q.client.tasks.Go(func() { read.fetchBalances(read.ctx) })
 		}
 	}
@@ -113,12 +118,10 @@ func (q *balanceQueue) sendReads(ctx context.Context) {
 
 // waitForCallers returns at once for a sole caller, and otherwise when no more arrive, or after maxBalanceDelay.
 func (q *balanceQueue) waitForCallers(ctx context.Context) {
-	previousCount := -1
+	previousCount := int64(-1)
 	for deadline := time.Now().Add(maxBalanceDelay); time.Now().Before(deadline); {
-		q.mutex.Lock()
-		callCount, activeCount := q.callCount, q.activeCount
-		q.mutex.Unlock()
-		if activeCount <= 1 || callCount == previousCount || async.Sleep(ctx, balanceArrivalTimeout) != nil {
+		callCount := q.callCount.Load()
+		if callCount-q.returnCount.Load() <= 1 || callCount == previousCount || async.Sleep(ctx, balanceArrivalTimeout) != nil {
 			return
 		}
 		previousCount = callCount

@@ -126,11 +126,9 @@ func TestConcurrentBalanceReadsShareOneRequestAndFailSeparately(t *testing.T) {
 	require.Positive(t, first.proofCount.Load()+second.proofCount.Load())
 }
 
-func waitForQueuedCallers(queue *balanceQueue, expectedCount int) {
-	for callCount := 0; callCount < expectedCount; time.Sleep(time.Millisecond) {
-		queue.mutex.Lock()
-		callCount = queue.callCount
-		queue.mutex.Unlock()
+func waitForQueuedCallers(queue *balanceQueue, expectedCount int64) {
+	for queue.callCount.Load() < expectedCount {
+		time.Sleep(time.Millisecond)
 	}
 }
 

@@ -19,7 +19,7 @@ const (
 const (
 	// A request waits for further reads until none has arrived for balanceArrivalTimeout, and for maxBalanceDelay at most.
 	balanceArrivalTimeout = time.Millisecond
-	maxBalanceDelay       = 8 * time.Millisecond
+	maxBalanceDelay       = 5 * time.Millisecond
 	// maxConcurrentBalanceCalls bounds the requests of one GetBalances, and the single chains that one of them proves at a time.
 	maxConcurrentBalanceCalls = 8
 )
