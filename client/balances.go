@@ -15,7 +15,9 @@ import (
 
 // Balance is the result of a balance read.
 type Balance struct {
-	Amount Amount
+	// Amount includes Held, the total of the open holds. The chain can pay the difference.
+	Amount, Held Amount
+	Status       cairnv1.ChainStatus
 	// Height is that of the chain's latest block.
 	Height BlockHeight
 	// Position is shared with other reads, and must not be modified.
@@ -23,7 +25,9 @@ type Balance struct {
 }
 
 func newBalance(reported *cairnv1.Balance, position *cairnv1.Position) Balance {
-	return Balance{Amount: Amount(reported.Balance), Height: BlockHeight(reported.Height), Position: position}
+	return Balance{
+		Amount: Amount(reported.Balance), Held: Amount(reported.Held), Status: reported.Status, Height: BlockHeight(reported.Height), Position: position,
+	}
 }
 
 // GetBalance returns the balance of chain id. f+1 members attest it, or else it is proven like the state of GetChain.
@@ -126,8 +130,8 @@ func (r *balanceRead) fetchBalances(ctx context.Context) {
 	r.fetchProvenBalances(ctx, unproven)
 }
 
-// collectAgreement returns the balances on which the first f+1 members agree, and nil for the others. Each is true at
-// the returned position: its block is no later than that, and an honest member at that position or above has no later one.
+// collectAgreement returns the balances on which the first f+1 members agree, and nil for the others. Each block is the chain's
+// latest at the returned position: it is no later than that, and an honest member at that position or above has no later one.
 func (r *balanceRead) collectAgreement(ctx context.Context, options ReadOptions) (*cairnv1.GetBalancesResponse, error) {
 	type answer struct {
 		response *cairnv1.GetBalancesResponse

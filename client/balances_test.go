@@ -74,6 +74,8 @@ func TestOneMemberCannotFalsifyABalance(t *testing.T) {
 	for name, alter := range map[string]func(*cairnv1.GetBalancesResponse){
 		"amount":       func(r *cairnv1.GetBalancesResponse) { r.Balances[0].Balance++ },
 		"height":       func(r *cairnv1.GetBalancesResponse) { r.Balances[0].Height++ },
+		"held":         func(r *cairnv1.GetBalancesResponse) { r.Balances[0].Held++ },
+		"status":       func(r *cairnv1.GetBalancesResponse) { r.Balances[0].Status++ },
 		"other chain":  func(r *cairnv1.GetBalancesResponse) { r.Balances[0].Chain++ },
 		"no balance":   func(r *cairnv1.GetBalancesResponse) { r.Balances = nil },
 		"position":     func(r *cairnv1.GetBalancesResponse) { r.Position.BatchHeight++ },

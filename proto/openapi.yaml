@@ -871,6 +871,15 @@ components:
             - string
           title: batch_height
           format: int64
+        held:
+          type:
+            - integer
+            - string
+          title: held
+          format: int64
+        status:
+          title: status
+          $ref: '#/components/schemas/cairn.v1.ChainStatus'
       title: Balance
       additionalProperties: false
       description: Balance has the fields of Chain with the same names.

@@ -38,6 +38,9 @@ func TestBalancesFollowPaymentsAndNeverGoBackward(t *testing.T) {
 
 	_, err := n.client.GetBalances(n.ctx, []client.ChainID{1, unopenedChain}, client.ReadOptions{})
 	require.ErrorIs(t, err, client.ErrUnknownChain)
+	n.requireFailure("chain balance 1 999", "unknown chain 999")
+	printed := n.requireReport("chain balance 9 2", 0, "{}")["balances"].([]any)
+	require.Subset(t, printed[1], map[string]any{"chain": "2", "balance": "100020", "available": "100020", "status": "active"})
 	latest, err := n.client.GetBalance(n.ctx, 2, client.ReadOptions{})
 	require.NoError(t, err)
 	partition := latest.Position.Partition

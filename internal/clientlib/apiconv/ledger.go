@@ -47,15 +47,21 @@ func DescribeAccount(id protocol.ChainID, state engine.AccountState, stateHash p
 	}
 }
 
-// FillBalance sets the fields of balance that follow its Error.
-func FillBalance(balance *cairnv1.Balance, head *engine.AccountHead) {
-	balance.Balance = uint64(head.State.Balance)
+// FillBalance sets the fields of balance that follow its Error, for a read at header.
+func FillBalance(balance *cairnv1.Balance, header *protocol.Header, head *engine.AccountHead) {
+	if header.HasVersion(protocol.Version4) {
+		balance.Status = chainStatuses[head.State.Status]
+	}
+	balance.Balance, balance.Held = uint64(head.State.Balance), uint64(head.State.Held)
 	balance.Height, balance.BatchHeight = uint64(head.Height), uint64(head.BatchHeight)
 }
 
 // ExtractBalance returns the fields of described that a Balance has.
 func ExtractBalance(described *cairnv1.Chain) *cairnv1.Balance {
-	return &cairnv1.Balance{Chain: described.GetId(), Balance: described.GetBalance(), Height: described.GetHeight(), BatchHeight: described.GetBatchHeight()}
+	return &cairnv1.Balance{
+		Chain: described.GetId(), Balance: described.GetBalance(), Height: described.GetHeight(), BatchHeight: described.GetBatchHeight(),
+		Held: described.GetHeld(), Status: described.GetStatus(),
+	}
 }
 
 // DescribeBatch converts batch to its API form.

@@ -60,8 +60,8 @@ func SummarizeResult(result *cairnv1.SubmitResult) ResultSummary {
 	}
 }
 
-// BalanceSummary is the part of a Balance on which honest nodes with the same latest block agree.
-type BalanceSummary [5]uint64
+// BalanceSummary has every field of a Balance, and of its Error only the reason.
+type BalanceSummary [7]uint64
 
 // SummarizeBalance returns the summary of balance.
 func SummarizeBalance(balance *cairnv1.Balance) BalanceSummary {
@@ -69,7 +69,7 @@ func SummarizeBalance(balance *cairnv1.Balance) BalanceSummary {
 	if balance.Error != nil {
 		failure = 1<<32 | uint64(uint32(balance.Error.Reason))
 	}
-	return BalanceSummary{balance.Chain, failure, balance.Balance, balance.Height, balance.BatchHeight}
+	return BalanceSummary{balance.Chain, failure, balance.Balance, balance.Height, balance.BatchHeight, balance.Held, uint64(uint32(balance.Status))}
 }
 
 // DecodePayout returns the legs in s.Payout.

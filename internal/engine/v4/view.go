@@ -238,18 +238,22 @@ func (r *reader) PeekChain(id protocol.ChainID, needsProof bool) (engine.ChainVi
 	return version.buildView(), true
 }
 
-// PeekAccounts implements engine.AccountPeeker.
+// PeekAccounts implements engine.AccountPeeker. It adds up the holds after it has released the mutex.
 func (r *reader) PeekAccounts(ids []protocol.ChainID, heads []engine.AccountHead) *protocol.Certificate {
+	rows, details := make([]v4.Row, len(ids)), make([]*account.Details, len(ids))
 	r.state.mutex.RLock()
-	defer r.state.mutex.RUnlock()
 	for index, id := range ids {
-		row, details, err := r.state.readChain(id)
-		heads[index] = engine.AccountHead{Err: err}
-		if err == nil {
-			heads[index] = engine.AccountHead{State: account.DescribeState(&row.State, &details.Extension, r.state.certificate.Header.Timestamp), Height: row.Height, BatchHeight: row.BatchHeight}
+		rows[index], details[index], heads[index].Err = r.state.readChain(id)
+	}
+	certificate := r.state.certificate
+	r.state.mutex.RUnlock()
+	for index := range ids {
+		if row, head := &rows[index], &heads[index]; head.Err == nil {
+			head.State = account.DescribeState(&row.State, &details[index].Extension, certificate.Header.Timestamp)
+			head.Height, head.BatchHeight = row.Height, row.BatchHeight
 		}
 	}
-	return r.state.certificate
+	return certificate
 }
 
 // chainHandles implements engine.ChainHandles. Every row is in memory, so a handle is already the version.

@@ -9,6 +9,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -46,7 +47,11 @@ func convertChainIDs(chains []uint64) []protocol.ChainID {
 func (p *partition) getBalances(ctx context.Context, request *cairnv1.GetBalancesRequest) (*cairnv1.GetBalancesResponse, error) {
 	ids := convertChainIDs(request.Chains)
 	heads := make([]engine.AccountHead, len(ids))
-	position, err := p.readAccountHeads(ctx, ids, heads, request.Options)
+	certificate, err := p.readAccountHeads(ctx, ids, heads, request.Options)
+	if err != nil {
+		return nil, err
+	}
+	position, err := p.describePosition(certificate, request.Options)
 	if err != nil {
 		return nil, err
 	}
@@ -58,7 +63,7 @@ func (p *partition) getBalances(ctx context.Context, request *cairnv1.GetBalance
 		response.Balances[index] = balance
 		switch {
 		case head.Err == nil:
-			apiconv.FillBalance(balance, head)
+			apiconv.FillBalance(balance, &certificate.Header, head)
 		case errors.Is(head.Err, engine.ErrUnknownChain): // As in serveOnHost.
 			balance.Error = convertError(cmp.Or(p.checkFreshness(nil), head.Err))
 		default:
@@ -68,29 +73,36 @@ func (p *partition) getBalances(ctx context.Context, request *cairnv1.GetBalance
 	return response, nil
 }
 
-// readAccountHeads fills heads from one batch. If the engine can be peeked, the loop does no work for any chain.
+// readAccountHeads fills heads from one batch, and returns its certificate. If the engine can be peeked, the loop does no work for any chain.
 func (p *partition) readAccountHeads(ctx context.Context, ids []protocol.ChainID, heads []engine.AccountHead, options *cairnv1.ReadOptions,
-) (*cairnv1.Position, error) {
+) (*protocol.Certificate, error) {
 	minimum, err := p.findReadMinimum(options)
 	if err != nil {
 		return nil, err
 	}
+	options = &cairnv1.ReadOptions{MinBatchHeight: uint64(minimum), AllowStale: options.GetAllowStale()}
 	if applied := p.replica.PeekAccounts(nil, nil); applied != nil && applied.Header.Height < minimum {
-		if _, err := p.readPosition(ctx, &cairnv1.ReadOptions{MinBatchHeight: uint64(minimum), AllowStale: options.GetAllowStale()}); err != nil {
+		if _, err := p.readPosition(ctx, options); err != nil {
 			return nil, err
 		}
 	}
 	if certificate := p.replica.PeekAccounts(ids, heads); certificate != nil && certificate.Header.Height >= minimum {
-		return p.describePosition(certificate, options)
+		return certificate, nil
 	}
-	handles, position, err := p.readChainHandles(ctx, ids, options)
+	type version struct {
+		handles     engine.ChainHandles
+		certificate *protocol.Certificate
+	}
+	taken, _, err := readState(ctx, p, options, func(view *replica.View) (version, error) {
+		return version{view.TakeChainHandles(ids, false), view.Certificate()}, nil
+	})
 	for index := 0; index < len(ids) && err == nil; index++ {
-		view, loadErr := handles.Load(index)
+		view, loadErr := taken.handles.Load(index)
 		heads[index] = engine.AccountHead{Err: loadErr}
 		if loadErr == nil {
 			heads[index] = engine.AccountHead{State: view.Chain.State(), Height: view.Chain.Height(), BatchHeight: view.Chain.BatchHeight()}
 		}
 		err = ctx.Err()
 	}
-	return position, err
+	return taken.certificate, err
 }

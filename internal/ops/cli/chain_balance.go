@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -8,12 +9,16 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
 type balanceReport struct {
 	Chain       client.ChainID `json:"chain"`
 	Balance     client.Amount  `json:"balance"`
+	Held        client.Amount  `json:"held"`
+	Available   client.Amount  `json:"available"`
+	Status      string         `json:"status"`
 	Height      uint64         `json:"height"`
 	Partition   uint32         `json:"partition"`
 	BatchHeight uint64         `json:"batch_height"`
@@ -50,14 +55,16 @@ func newChainBalanceCommand() *cobra.Command {
 				warnIfStale(command, position)
 			}
 			result.Balances = append(result.Balances, balanceReport{
-				Chain: ids[index], Balance: balance.Amount, Height: uint64(balance.Height),
+				Chain: ids[index], Balance: balance.Amount, Held: balance.Held, Available: balance.Amount - balance.Held, Height: uint64(balance.Height),
 				Partition: position.Partition, BatchHeight: position.BatchHeight, Stale: position.Stale,
+				Status: apiconv.FormatEnum(cmp.Or(balance.Status, cairnv1.ChainStatus_CHAIN_STATUS_ACTIVE), "CHAIN_STATUS_"),
 			})
 		}
 		return printResult(command, result, func(output io.Writer) {
-			fmt.Fprintln(output, "CHAIN\tBALANCE\tAMOUNT\tHEIGHT")
+			fmt.Fprintln(output, "CHAIN\tBALANCE\tAVAILABLE\tHEIGHT\tSTATUS")
 			for _, report := range result.Balances {
-				fmt.Fprintf(output, "%d\t%d\t%s\t%d\n", report.Chain, report.Balance, formatAmount(read.Genesis(), uint64(report.Balance)), report.Height)
+				fmt.Fprintf(output, "%d\t%s\t%s\t%d\t%s\n", report.Chain, formatAmount(read.Genesis(), uint64(report.Balance)),
+					formatAmount(read.Genesis(), uint64(report.Available)), report.Height, report.Status)
 			}
 		})
 	})

@@ -141,10 +141,12 @@ type Balance struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Chain uint64                 `protobuf:"varint,1,opt,name=chain,proto3" json:"chain,omitempty"`
 	// Set, instead of the fields below, if the chain is not open or the node cannot read it.
-	Error         *Error `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
-	Balance       uint64 `protobuf:"varint,3,opt,name=balance,proto3" json:"balance,omitempty"`
-	Height        uint64 `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
-	BatchHeight   uint64 `protobuf:"varint,5,opt,name=batch_height,json=batchHeight,proto3" json:"batch_height,omitempty"`
+	Error         *Error      `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	Balance       uint64      `protobuf:"varint,3,opt,name=balance,proto3" json:"balance,omitempty"`
+	Height        uint64      `protobuf:"varint,4,opt,name=height,proto3" json:"height,omitempty"`
+	BatchHeight   uint64      `protobuf:"varint,5,opt,name=batch_height,json=batchHeight,proto3" json:"batch_height,omitempty"`
+	Held          uint64      `protobuf:"varint,6,opt,name=held,proto3" json:"held,omitempty"`
+	Status        ChainStatus `protobuf:"varint,7,opt,name=status,proto3,enum=cairn.v1.ChainStatus" json:"status,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -212,6 +214,20 @@ func (x *Balance) GetBatchHeight() uint64 {
 		return x.BatchHeight
 	}
 	return 0
+}
+
+func (x *Balance) GetHeld() uint64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
+func (x *Balance) GetStatus() ChainStatus {
+	if x != nil {
+		return x.Status
+	}
+	return ChainStatus_CHAIN_STATUS_UNSPECIFIED
 }
 
 type GetChainRequest struct {
@@ -1932,13 +1948,15 @@ const file_cairn_v1_read_proto_rawDesc = "" +
 	"\aoptions\x18\x03 \x01(\v2\x15.cairn.v1.ReadOptionsR\aoptions\"t\n" +
 	"\x13GetBalancesResponse\x12.\n" +
 	"\bposition\x18\x01 \x01(\v2\x12.cairn.v1.PositionR\bposition\x12-\n" +
-	"\bbalances\x18\x02 \x03(\v2\x11.cairn.v1.BalanceR\bbalances\"\x9b\x01\n" +
+	"\bbalances\x18\x02 \x03(\v2\x11.cairn.v1.BalanceR\bbalances\"\xde\x01\n" +
 	"\aBalance\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.cairn.v1.ErrorR\x05error\x12\x18\n" +
 	"\abalance\x18\x03 \x01(\x04R\abalance\x12\x16\n" +
 	"\x06height\x18\x04 \x01(\x04R\x06height\x12!\n" +
-	"\fbatch_height\x18\x05 \x01(\x04R\vbatchHeight\"w\n" +
+	"\fbatch_height\x18\x05 \x01(\x04R\vbatchHeight\x12\x12\n" +
+	"\x04held\x18\x06 \x01(\x04R\x04held\x12-\n" +
+	"\x06status\x18\a \x01(\x0e2\x15.cairn.v1.ChainStatusR\x06status\"w\n" +
 	"\x0fGetChainRequest\x12\x14\n" +
 	"\x05chain\x18\x01 \x01(\x04R\x05chain\x12\x1d\n" +
 	"\n" +
@@ -2117,52 +2135,54 @@ var file_cairn_v1_read_proto_goTypes = []any{
 	(*ReadOptions)(nil),                 // 28: cairn.v1.ReadOptions
 	(*Position)(nil),                    // 29: cairn.v1.Position
 	(*Error)(nil),                       // 30: cairn.v1.Error
-	(*Chain)(nil),                       // 31: cairn.v1.Chain
-	(*OutboxEntry)(nil),                 // 32: cairn.v1.OutboxEntry
-	(ChainKind)(0),                      // 33: cairn.v1.ChainKind
-	(Routing)(0),                        // 34: cairn.v1.Routing
+	(ChainStatus)(0),                    // 31: cairn.v1.ChainStatus
+	(*Chain)(nil),                       // 32: cairn.v1.Chain
+	(*OutboxEntry)(nil),                 // 33: cairn.v1.OutboxEntry
+	(ChainKind)(0),                      // 34: cairn.v1.ChainKind
+	(Routing)(0),                        // 35: cairn.v1.Routing
 }
 var file_cairn_v1_read_proto_depIdxs = []int32{
 	28, // 0: cairn.v1.GetBalancesRequest.options:type_name -> cairn.v1.ReadOptions
 	29, // 1: cairn.v1.GetBalancesResponse.position:type_name -> cairn.v1.Position
 	2,  // 2: cairn.v1.GetBalancesResponse.balances:type_name -> cairn.v1.Balance
 	30, // 3: cairn.v1.Balance.error:type_name -> cairn.v1.Error
-	28, // 4: cairn.v1.GetChainRequest.options:type_name -> cairn.v1.ReadOptions
-	29, // 5: cairn.v1.GetChainResponse.position:type_name -> cairn.v1.Position
-	31, // 6: cairn.v1.GetChainResponse.chain:type_name -> cairn.v1.Chain
-	5,  // 7: cairn.v1.GetChainResponse.proof:type_name -> cairn.v1.ChainProof
-	28, // 8: cairn.v1.GetChainsRequest.options:type_name -> cairn.v1.ReadOptions
-	29, // 9: cairn.v1.GetChainsResponse.position:type_name -> cairn.v1.Position
-	8,  // 10: cairn.v1.GetChainsResponse.chains:type_name -> cairn.v1.ProvenChain
-	31, // 11: cairn.v1.ProvenChain.chain:type_name -> cairn.v1.Chain
-	5,  // 12: cairn.v1.ProvenChain.proof:type_name -> cairn.v1.ChainProof
-	28, // 13: cairn.v1.ListChainsRequest.options:type_name -> cairn.v1.ReadOptions
-	29, // 14: cairn.v1.ListChainsResponse.position:type_name -> cairn.v1.Position
-	31, // 15: cairn.v1.ListChainsResponse.chains:type_name -> cairn.v1.Chain
-	28, // 16: cairn.v1.GetRecordRequest.options:type_name -> cairn.v1.ReadOptions
-	29, // 17: cairn.v1.GetRecordResponse.position:type_name -> cairn.v1.Position
-	28, // 18: cairn.v1.ListRecordsRequest.options:type_name -> cairn.v1.ReadOptions
-	29, // 19: cairn.v1.ListRecordsResponse.position:type_name -> cairn.v1.Position
-	11, // 20: cairn.v1.ListRecordsResponse.records:type_name -> cairn.v1.Record
-	28, // 21: cairn.v1.ListOutboxRequest.options:type_name -> cairn.v1.ReadOptions
-	29, // 22: cairn.v1.ListOutboxResponse.position:type_name -> cairn.v1.Position
-	32, // 23: cairn.v1.ListOutboxResponse.entries:type_name -> cairn.v1.OutboxEntry
-	30, // 24: cairn.v1.ChannelState.error:type_name -> cairn.v1.Error
-	33, // 25: cairn.v1.ChannelState.kind:type_name -> cairn.v1.ChainKind
-	32, // 26: cairn.v1.ChannelState.oldest_parked:type_name -> cairn.v1.OutboxEntry
-	28, // 27: cairn.v1.GetPositionRequest.options:type_name -> cairn.v1.ReadOptions
-	29, // 28: cairn.v1.GetPositionResponse.position:type_name -> cairn.v1.Position
-	18, // 29: cairn.v1.GetChannelsRequest.queries:type_name -> cairn.v1.ChannelQuery
-	28, // 30: cairn.v1.GetChannelsRequest.options:type_name -> cairn.v1.ReadOptions
-	29, // 31: cairn.v1.GetChannelsResponse.position:type_name -> cairn.v1.Position
-	19, // 32: cairn.v1.GetChannelsResponse.states:type_name -> cairn.v1.ChannelState
-	34, // 33: cairn.v1.CheckpointChainRequest.routing:type_name -> cairn.v1.Routing
-	34, // 34: cairn.v1.CheckpointPartitionRequest.routing:type_name -> cairn.v1.Routing
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	31, // 4: cairn.v1.Balance.status:type_name -> cairn.v1.ChainStatus
+	28, // 5: cairn.v1.GetChainRequest.options:type_name -> cairn.v1.ReadOptions
+	29, // 6: cairn.v1.GetChainResponse.position:type_name -> cairn.v1.Position
+	32, // 7: cairn.v1.GetChainResponse.chain:type_name -> cairn.v1.Chain
+	5,  // 8: cairn.v1.GetChainResponse.proof:type_name -> cairn.v1.ChainProof
+	28, // 9: cairn.v1.GetChainsRequest.options:type_name -> cairn.v1.ReadOptions
+	29, // 10: cairn.v1.GetChainsResponse.position:type_name -> cairn.v1.Position
+	8,  // 11: cairn.v1.GetChainsResponse.chains:type_name -> cairn.v1.ProvenChain
+	32, // 12: cairn.v1.ProvenChain.chain:type_name -> cairn.v1.Chain
+	5,  // 13: cairn.v1.ProvenChain.proof:type_name -> cairn.v1.ChainProof
+	28, // 14: cairn.v1.ListChainsRequest.options:type_name -> cairn.v1.ReadOptions
+	29, // 15: cairn.v1.ListChainsResponse.position:type_name -> cairn.v1.Position
+	32, // 16: cairn.v1.ListChainsResponse.chains:type_name -> cairn.v1.Chain
+	28, // 17: cairn.v1.GetRecordRequest.options:type_name -> cairn.v1.ReadOptions
+	29, // 18: cairn.v1.GetRecordResponse.position:type_name -> cairn.v1.Position
+	28, // 19: cairn.v1.ListRecordsRequest.options:type_name -> cairn.v1.ReadOptions
+	29, // 20: cairn.v1.ListRecordsResponse.position:type_name -> cairn.v1.Position
+	11, // 21: cairn.v1.ListRecordsResponse.records:type_name -> cairn.v1.Record
+	28, // 22: cairn.v1.ListOutboxRequest.options:type_name -> cairn.v1.ReadOptions
+	29, // 23: cairn.v1.ListOutboxResponse.position:type_name -> cairn.v1.Position
+	33, // 24: cairn.v1.ListOutboxResponse.entries:type_name -> cairn.v1.OutboxEntry
+	30, // 25: cairn.v1.ChannelState.error:type_name -> cairn.v1.Error
+	34, // 26: cairn.v1.ChannelState.kind:type_name -> cairn.v1.ChainKind
+	33, // 27: cairn.v1.ChannelState.oldest_parked:type_name -> cairn.v1.OutboxEntry
+	28, // 28: cairn.v1.GetPositionRequest.options:type_name -> cairn.v1.ReadOptions
+	29, // 29: cairn.v1.GetPositionResponse.position:type_name -> cairn.v1.Position
+	18, // 30: cairn.v1.GetChannelsRequest.queries:type_name -> cairn.v1.ChannelQuery
+	28, // 31: cairn.v1.GetChannelsRequest.options:type_name -> cairn.v1.ReadOptions
+	29, // 32: cairn.v1.GetChannelsResponse.position:type_name -> cairn.v1.Position
+	19, // 33: cairn.v1.GetChannelsResponse.states:type_name -> cairn.v1.ChannelState
+	35, // 34: cairn.v1.CheckpointChainRequest.routing:type_name -> cairn.v1.Routing
+	35, // 35: cairn.v1.CheckpointPartitionRequest.routing:type_name -> cairn.v1.Routing
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_read_proto_init() }
