@@ -23,6 +23,7 @@ An entry without a note applies to every protocol version. The code of versions 
 | [Reads, proofs and credit lookups on version 4](reads-on-version-4.md) | Version 4 |
 | [The audit of protocol version 4](audit-version-4.md) | Version 4 |
 | [History on version 4](version-4-history.md) | Version 4 |
+| [Converting a drained partition](conversion.md) | Versions 3 to 4 |
 | [An independent review of version 4's libraries](version-4-review.md) | Version 4 |
 | [An independent review of version 4's storage and rejoin](version-4-storage-review.md) | Version 4 |
 | [Version 4 on 40 machines](version-4-on-40-machines.md) | Version 4 |
