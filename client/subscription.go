@@ -18,9 +18,9 @@ var ErrNotSubscribed = errors.New("not subscribed")
 // subscriber has sent it, and returns ErrNotSubscribed unless publisher then lists
 // subscriber. Call it once the operation of NewSubscribe has StatusSent.
 func (c *Client) ConfirmSubscription(ctx context.Context, subscriber, publisher ChainID) error {
-	outgoing, err := c.waitForChannel(ctx, &cairnv1.ChannelQuery{Chain: uint64(subscriber), Recipient: new(uint64(publisher))}, 0)
+	outgoing, err := c.waitForChannel(ctx, &cairnv1.ChannelQuery{Chain: uint64(subscriber), Recipient: new(uint64(publisher))}, &cairnv1.ChannelState{})
 	if err == nil {
-		_, err = c.waitForChannel(ctx, &cairnv1.ChannelQuery{Chain: uint64(publisher), Sender: new(uint64(subscriber))}, outgoing.Sent)
+		_, err = c.waitForChannel(ctx, &cairnv1.ChannelQuery{Chain: uint64(publisher), Sender: new(uint64(subscriber))}, outgoing)
 	}
 	if err != nil {
 		return fmt.Errorf("wait until chain %d has consumed the subscription of chain %d: %w", publisher, subscriber, err)
@@ -40,8 +40,8 @@ func (c *Client) ConfirmSubscription(ctx context.Context, subscriber, publisher 
 	return nil
 }
 
-// waitForChannel repeats query until a node can read the chain and reports at least minReceived.
-func (c *Client) waitForChannel(ctx context.Context, query *cairnv1.ChannelQuery, minReceived uint64) (state *cairnv1.ChannelState, err error) {
+// waitForChannel repeats query until a node can read the chain and reports that it has consumed what outgoing has sent.
+func (c *Client) waitForChannel(ctx context.Context, query *cairnv1.ChannelQuery, outgoing *cairnv1.ChannelState) (state *cairnv1.ChannelState, err error) {
 	err = async.PollUntil(ctx, minRetryDelay, func() (bool, error) {
 		response, err := c.GetChannels(ctx, c.Network().PartitionOf(ChainID(query.Chain)), []*cairnv1.ChannelQuery{query}, ReadOptions{})
 		if err != nil {
@@ -51,7 +51,15 @@ func (c *Client) waitForChannel(ctx context.Context, query *cairnv1.ChannelQuery
 			return false, newProofError("node returned %d channel states, expected 1", len(response.States))
 		}
 		state = response.States[0]
-		return state.Error == nil && state.Received >= minReceived, nil
+		return state.Error == nil && hasConsumed(state, outgoing), nil
 	})
 	return state, err
+}
+
+// hasConsumed compares sequence numbers only within one protocol version. No message crosses the upgrade to version 4.
+func hasConsumed(incoming, outgoing *cairnv1.ChannelState) bool {
+	if incoming.HasStreams != outgoing.HasStreams {
+		return incoming.HasStreams
+	}
+	return incoming.Received >= outgoing.Sent
 }

@@ -171,6 +171,9 @@ func TestConvertedChainsContinueTheirBlocks(t *testing.T) {
 	require.Equal(t, v4.ActionRefund, refund.Consumed[0].Action)
 	after.commitBatch(nil, 0)
 
+	_, err = after.ReadCheckpointHeight(placeholderChain)
+	require.ErrorIs(t, err, engine.ErrUnknownChain, "a request for its checkpoint would wait forever")
+
 	// A repair from the converted base needs no savepoint of version 4.
 	after.refuseChain(placeholderChain, storage.ErrCorrupt)
 	after.refuseChain(idleChain, storage.ErrCorrupt)

@@ -197,6 +197,9 @@ func (s schedule) ReadCheckpointHeight(id protocol.ChainID) (protocol.BatchHeigh
 	if err != nil {
 		return 0, err
 	}
+	if row.Kind == protocol.ChainPlaceholder {
+		return 0, fmt.Errorf("%w: it is not open, and gets no further checkpoint", newUnknownChainError(id))
+	}
 	return s.state.locateCheckpoint(&row).BatchHeight, nil
 }
 
