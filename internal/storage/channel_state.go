@@ -7,13 +7,14 @@ import (
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 )
 
-// maxDeletedKeys bounds the keys that one call of DeleteChannelState deletes.
-const maxDeletedKeys = 1 << 16
+// maxDeletedBytes bounds the keys and values that one call of DeleteChannelState reads and deletes. All nodes
+// convert at the same time, so gigabytes at once would delay every voter.
+const maxDeletedBytes = 16 << 20
 
-var errScanComplete = errors.New("the scan has enough keys")
+var errScanComplete = errors.New("the scan has reached its limit")
 
-// isChannelState reports whether only protocol versions 1 to 3 use k. Version 4 keeps their record pages, and has
-// the maps of its partition under further kinds.
+// isChannelState reports whether only protocol versions 1 to 3 use k, which is no page of records.
+// Version 4 has the maps of its partition under further kinds.
 func (k Key) isChannelState() bool {
 	const kindOffset = keyPrefixBytes + 8
 	return keySpace(k[0]) != spacePage || k[kindOffset] < chain.MapKindCount
@@ -23,37 +24,39 @@ func (k Key) isChannelState() bool {
 // 1 to 3 have stored. No savepoint of those versions may be listed. It reports whether nothing of them is left.
 func (p *PartitionStore) DeleteChannelState() (isDone bool, err error) {
 	// The manifest is deleted last, so a store without one has nothing left.
-	mutations, err := p.appendDeletions(nil, spaceManifestPage, 1)
-	if err != nil || len(mutations) == 0 {
+	if deletions, _, err := p.listDeletions(1, spaceManifestPage); err != nil || len(deletions) == 0 {
 		return err == nil, err
 	}
-	mutations = nil
-	for _, space := range [...]keySpace{spaceColdChannelPage, spaceHead, spacePage, spaceManifestPage} {
-		if mutations, err = p.appendDeletions(mutations, space, maxDeletedKeys); err != nil {
-			return false, err
-		}
+	deletions, isComplete, err := p.listDeletions(maxDeletedBytes, spaceColdChannelPage, spaceHead, spacePage, spaceManifestPage)
+	if err != nil {
+		return false, err
 	}
 	p.writeMutex.Lock()
 	defer p.writeMutex.Unlock()
-	if err := p.engine.Write(mutations); err != nil {
-		return false, fmt.Errorf("delete %d keys of protocol version 3 from partition %d: %w", len(mutations), p.partition, err)
+	if err := p.engine.Write(deletions); err != nil {
+		return false, fmt.Errorf("delete %d keys of protocol version 3 from partition %d: %w", len(deletions), p.partition, err)
 	}
-	return len(mutations) < maxDeletedKeys, nil
+	return isComplete, nil
 }
 
-// appendDeletions appends the deletion of the channel state in space, until mutations has maxCount elements.
-func (p *PartitionStore) appendDeletions(mutations []Mutation, space keySpace, maxCount int) ([]Mutation, error) {
-	err := p.engine.Scan(p.appendPrefix(nil, space), func(key, _ []byte) error {
-		if len(mutations) >= maxCount {
-			return errScanComplete
+// listDeletions returns those of the channel state in spaces, until their keys and values reach maxBytes.
+func (p *PartitionStore) listDeletions(maxBytes int, spaces ...keySpace) (deletions []Mutation, isComplete bool, err error) {
+	for _, space := range spaces {
+		err := p.engine.Scan(p.appendPrefix(nil, space), func(key, value []byte) error {
+			if copied := Key(key); copied.isChannelState() {
+				deletions = append(deletions, Mutation{Key: copied[:]})
+				maxBytes -= len(key) + len(value)
+			}
+			if maxBytes <= 0 {
+				return errScanComplete
+			}
+			return nil
+		})
+		if errors.Is(err, errScanComplete) {
+			return deletions, false, nil
+		} else if err != nil {
+			return nil, false, fmt.Errorf("list keys of protocol version 3 in partition %d: %w", p.partition, err)
 		}
-		if copied := Key(key); copied.isChannelState() {
-			mutations = append(mutations, Mutation{Key: copied[:]})
-		}
-		return nil
-	})
-	if err != nil && !errors.Is(err, errScanComplete) {
-		return nil, fmt.Errorf("list keys of protocol version 3 in partition %d: %w", p.partition, err)
 	}
-	return mutations, nil
+	return deletions, true, nil
 }

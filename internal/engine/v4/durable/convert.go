@@ -62,6 +62,7 @@ func (s *Store) convertSavepoint(config partition.Config, stored *storage.Savepo
 	if err != nil {
 		return nil, err
 	}
+	s.isEarlierStateDeleted.Store(false) // A recovery can undo a conversion.
 	if err := s.writeBase(converted); err != nil {
 		return nil, err
 	}

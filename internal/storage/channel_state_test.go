@@ -1,0 +1,57 @@
+package storage
+
+import (
+	"log/slog"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/merkle"
+)
+
+func TestChannelStateIsDeletedInBoundedSteps(t *testing.T) {
+	const chainCount, pageBytes = 40, maxDeletedBytes / 64
+	directory, err := OpenDirectory(vfs.NewMem(), "/", Identity{}, DefaultOptions(), nil, slog.New(slog.DiscardHandler))
+	require.NoError(t, err)
+	defer directory.Close()
+	var stores [2]*PartitionStore
+	for partition := range stores {
+		p, err := directory.Store.OpenPartition(protocol.PartitionID(partition))
+		require.NoError(t, err)
+		items := []Item{
+			{p.LocateManifestPage(merkle.Ref{}), []byte{1}},
+			{p.LocatePage(protocol.AdminChain, chain.MapKindCount, merkle.Ref{}), []byte{1}},
+			{p.LocatePage(1, chain.MapRecords, merkle.Ref{}), []byte{1}},
+		}
+		for id := range protocol.ChainID(chainCount) {
+			items = append(items, Item{p.LocateHead(id, 1), []byte{1}})
+			for _, kind := range []chain.MapKind{chain.MapColdChannels, chain.MapOutcomes} {
+				items = append(items, Item{p.LocatePage(id, kind, merkle.Ref{}), make([]byte, pageBytes)})
+			}
+		}
+		require.NoError(t, p.Import(items))
+		stores[partition] = p
+	}
+	p := stores[0]
+	listKeys := func(store *PartitionStore) []Key {
+		keys, err := store.ListKeys()
+		require.NoError(t, err)
+		return keys
+	}
+
+	isDone, err := p.DeleteChannelState()
+	require.NoError(t, err)
+	require.False(t, isDone)
+	require.Contains(t, listKeys(p), p.LocateManifestPage(merkle.Ref{}))
+	for range 2 {
+		isDone, err = p.DeleteChannelState()
+		require.NoError(t, err)
+		require.True(t, isDone)
+	}
+	kept := []Key{p.LocatePage(protocol.AdminChain, chain.MapKindCount, merkle.Ref{}), p.LocatePage(1, chain.MapRecords, merkle.Ref{})}
+	require.Equal(t, kept, listKeys(p))
+	require.Len(t, listKeys(stores[1]), 3+3*chainCount)
+}
