@@ -22,6 +22,8 @@ import (
 // Every tenth batch below lastBatchHeight has a block of chain 1, which receives trueAmount and refunds it.
 const blockInterval, lastBatchHeight = 10, 100
 
+const testReference = "order-1"
+
 // certifiedNode serves certified batches. Its other fields make it deviate from them.
 type certifiedNode struct {
 	discoverableNode
@@ -40,6 +42,8 @@ type certifiedNode struct {
 	epochHeight BatchHeight
 	// lag is the number of batches that it has yet to apply.
 	lag uint64
+	// referenceHeight is the batch whose messages have testReference.
+	referenceHeight BatchHeight
 	// fromMsOffset is added to the from_ms of WatchChain.
 	fromMsOffset int64
 	// readBlockCount is the number of blocks from each cursor of WatchChain to the latest.
@@ -57,6 +61,9 @@ func (n *certifiedNode) certifyBatches(genesis *Genesis, start protocol.Timestam
 				Chain: 1, Height: previous.Height + 1, Previous: previous.ComputeHash(), PreviousBatch: previousBatch, StateHash: previous.StateHash,
 				Consumed: []protocol.Message{{Sender: 2, Recipient: 1, Sequence: 1, Kind: protocol.MessageCredit, Payer: 2, Amount: trueAmount}},
 				Outgoing: []protocol.Message{{Sender: 1, Recipient: 2, Sequence: 1, Kind: protocol.MessageRefund, Payer: 2, Amount: trueAmount}},
+			}
+			if height == n.referenceHeight {
+				previous.Consumed[0].Data, previous.Outgoing[0].Data = []byte(testReference), []byte(testReference)
 			}
 			body.Blocks, previousBatch = []protocol.Block{previous}, height
 		}
@@ -166,6 +173,36 @@ func TestProofOfAStatementReadsOneBlockBeforeThePeriod(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, 2, rowCount)
 	require.EqualValues(t, 2, archive.readBlockCount.Load())
+}
+
+func TestSoleArchiveCannotOmitAPaymentWithTheReference(t *testing.T) {
+	const referenceHeight = 50
+	for name, test := range map[string]struct {
+		isListed func(*cairnv1.StatementRow) bool
+		isValid  bool
+	}{
+		"complete":         {func(row *cairnv1.StatementRow) bool { return row.TimestampMs == referenceHeight }, true},
+		"empty":            {func(*cairnv1.StatementRow) bool { return false }, false},
+		"without a refund": {func(row *cairnv1.StatementRow) bool { return row.TimestampMs == referenceHeight && row.Balance > 0 }, false},
+		"unfiltered":       {func(*cairnv1.StatementRow) bool { return true }, false},
+	} {
+		archive := &certifiedNode{referenceHeight: referenceHeight, alterStatement: func(response *cairnv1.StreamStatementResponse) {
+			response.Rows = slices.DeleteFunc(response.Rows, func(row *cairnv1.StatementRow) bool {
+				if row.TimestampMs == referenceHeight {
+					row.Reference = []byte(testReference)
+				}
+				return !test.isListed(row)
+			})
+		}}
+		c := newTestClient(t, newSoleArchiveConfig(t, &statementNode{refusal: cairnv1.ErrorReason_ERROR_REASON_PRUNED}, archive))
+		rowCount, options := 0, StatementOptions{From: time.UnixMilli(15), To: time.UnixMilli(95), Reference: []byte(testReference)}
+		_, err := c.StreamStatementRows(t.Context(), 1, options, func(rows []*cairnv1.StatementRow) error {
+			rowCount += len(rows)
+			return nil
+		})
+		require.Equal(t, test.isValid, err == nil, "%s: %v", name, err)
+		require.Equal(t, test.isValid, rowCount == 2, name)
+	}
 }
 
 // silentArchive never ends a statement, but sends heartbeats, so no timeout ends the call.

@@ -1420,6 +1420,10 @@ components:
           description: |-
             If the partition was upgraded to version 4: the timestamp of its last batch
              of version 3. No sequence number covers a message from before the upgrade.
+        closed:
+          type: boolean
+          title: closed
+          description: The chain is closed, so it refunds every credit.
       title: ChannelState
       additionalProperties: false
       description: ChannelState answers one ChannelQuery.

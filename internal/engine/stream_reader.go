@@ -52,7 +52,8 @@ type MessageQuery struct {
 // MessageState answers a MessageQuery from one batch. Each sequence is a position in the stream between two partitions.
 type MessageState struct {
 	// Kind is protocol.ChainPlaceholder for a chain that is not open.
-	Kind protocol.ChainKind
+	Kind     protocol.ChainKind
+	IsClosed bool
 	// ParkedCount is the number of messages in the inbox for Chain, from all senders.
 	ParkedCount uint64
 	// ParkedFromSender counts those of Sender. If there are any, OldestParked is the first, with the timestamp of the batch that has parked it.

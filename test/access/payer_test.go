@@ -1,6 +1,7 @@
 package access
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,8 +11,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/lab/localnet"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 	"github.com/corvane-pay/cairn/test/harness"
 )
 
@@ -65,5 +68,39 @@ func TestSubmitOnlyTokenPaysWithSeveralKeysInTheKeyring(t *testing.T) {
 	for range 2 { // The command adds its new key before it signs, so the newest key is not the owner.
 		n.requireCommand("chain change-owner 1")
 		require.Contains(t, n.requireCommand("pay --from 1 --to 2 --amount 5 --wait credited"), "credited")
+	}
+}
+
+func TestMerchantCapturesAHoldWithoutReadingItsPayer(t *testing.T) {
+	n := startExposedNetwork(t, useOneValidator)
+	payer, merchant := n.newClient(n.issueToken("payer", "submit")), n.newClient(n.issueToken("merchant", "submit,read:2"))
+	resolver, options := n.keyring.ListOwnerKeys(2)[0].NewSigner(), client.SubmitOptions{Wait: client.WaitCredited}
+	var results []client.Result
+	var holds []*client.Operation
+	for range 2 {
+		hold := client.NewHold(1, resolver.PublicKey(), time.Now().Add(time.Hour), client.Leg{Recipient: 2, Amount: 9, Reference: []byte("order-1")})
+		hold.Idempotency = client.NewIdempotency("order-1")
+		result, err := payer.Submit(n.ctx, n.signOperation(hold), options)
+		require.NoError(t, err)
+		results, holds = append(results, result), append(holds, hold)
+	}
+	require.True(t, results[1].IsRepeat())
+	require.Equal(t, holds[0].ID, results[1].FirstID)
+
+	capture := client.NewCapture(1, holds[0].ID, 7)
+	merchant.SignOperation(capture, resolver)
+	result, err := merchant.Submit(n.ctx, capture, options)
+	require.NoError(t, err)
+	require.Equal(t, client.StatusCredited, result.Status)
+	require.Equal(t, []client.Leg{{Recipient: 2, Amount: 7, Reference: []byte("order-1")}}, result.Payout)
+
+	for chain, isAllowed := range map[client.ChainID]bool{1: false, 2: true} {
+		var found []*cairnv1.StatementRow
+		_, err := merchant.StreamStatementRows(n.ctx, chain, client.StatementOptions{Reference: []byte("order-1")}, func(rows []*cairnv1.StatementRow) error {
+			found = append(found, rows...)
+			return nil
+		})
+		require.Equal(t, !isAllowed, errors.Is(err, client.ErrPermissionDenied), err)
+		require.Equal(t, isAllowed, len(found) == 1)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/go-rod/rod/lib/input"
@@ -89,6 +90,16 @@ func TestAdminPageShowsAnUndeliveredPaymentAndItsChain(t *testing.T) {
 	page.searchChain(" 9 ")
 	page.waitForText("#blocks", "no block since genesis")
 	page.checkRendering("dormant-chain")
+
+	for _, line := range []string{"hold create --from 8 --to 2 --amount 1250 --expires 1h --reference <b>order", "chain recover 8", "chain freeze 8"} {
+		_, stderr, exitCode := harness.RunCommand(t.Context(), append(strings.Fields(line), "--network", network.Path)...)
+		require.Zero(t, exitCode, stderr)
+	}
+	page.searchChain("8")
+	page.waitForText("#chain-keys", `Frozen[\s\S]*becomes the owner at`)
+	page.waitForText("#holds", `<b>order[\s\S]*12.50 XTS is held, and 9,987.50 XTS is available`)
+	page.checkRendering("restricted-chain")
+	page.checkPhoneRendering("restricted-chain", "#chain-summary")
 
 	_, err = page.Eval(`() => { document.body.innerHTML = "<p>"; }`)
 	require.ErrorContains(t, err, "TrustedHTML", "the content security policy must forbid parsing strings as HTML")

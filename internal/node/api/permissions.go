@@ -51,7 +51,7 @@ func authorizeRequest(caller *access.Caller, request any) error {
 	}
 }
 
-// restrictChannelStates leaves only the kind of each chain of a GetChannels call that is outside the caller's scope.
+// restrictChannelStates leaves only the kind, and whether it is closed, of each chain of a GetChannels call that is outside the caller's scope.
 func restrictChannelStates(caller *access.Caller, request, response any) {
 	channels, ok := response.(*cairnv1.GetChannelsResponse)
 	if !ok || caller.Scope.ReadAll {
@@ -60,7 +60,7 @@ func restrictChannelStates(caller *access.Caller, request, response any) {
 	queries := request.(*cairnv1.GetChannelsRequest).Queries
 	for index, state := range channels.States {
 		if index >= len(queries) || caller.RequireChains(queries[index].Chain) != nil {
-			channels.States[index] = &cairnv1.ChannelState{Error: state.GetError(), Kind: state.GetKind()}
+			channels.States[index] = &cairnv1.ChannelState{Error: state.GetError(), Kind: state.GetKind(), Closed: state.GetClosed()}
 		}
 	}
 }

@@ -91,7 +91,7 @@ func describeMessageState(state engine.MessageState, congestion error) *cairnv1.
 		Kind: apiconv.DescribeChainKind(state.Kind), ParkedMessages: state.ParkedCount, ParkedFromSender: state.ParkedFromSender,
 		Received: uint64(state.Received), Sent: uint64(state.Sent),
 		CreditSequence: uint64(state.CreditSequence), CreditSentMs: int64(state.SendTime),
-		CreditRefunded: state.IsRefunded, LastRefundMs: int64(state.UnknownUntil),
+		Closed: state.IsClosed, CreditRefunded: state.IsRefunded, LastRefundMs: int64(state.UnknownUntil),
 		HasStreams: true, ConvertedMs: int64(state.ConvertedAt),
 	}
 	if state.OldestParked != nil {

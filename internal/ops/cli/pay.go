@@ -14,9 +14,10 @@ import (
 type paymentFlags struct {
 	command                          *cobra.Command
 	sender, recipient, amount, relay *decimalValue
-	reference, idempotencyKey        *string
-	keyLifetime                      *time.Duration
-	skipsRecipientCheck              *bool
+	reference                        *string
+	// applyIdempotency is the result of addIdempotencyFlags.
+	applyIdempotency    func(*client.Operation) error
+	skipsRecipientCheck *bool
 }
 
 func addPaymentFlags(command *cobra.Command) *paymentFlags {
@@ -28,8 +29,7 @@ func addPaymentFlags(command *cobra.Command) *paymentFlags {
 		amount:              addDecimalFlag(command, "amount", "amount in the currency's smallest unit"),
 		relay:               addDecimalFlag(command, "via", "`ID` of a relay that forwards the payment"),
 		reference:           flags.String("reference", "", "`text` for the recipient, such as an invoice number"),
-		idempotencyKey:      flags.String("idempotency-key", "", "`text`, such as an order ID, under which a repeat has no effect and prints the first ID"),
-		keyLifetime:         flags.Duration("idempotency-lifetime", client.MaxIdempotencyLifetime, "time for which the idempotency key stays in use"),
+		applyIdempotency:    addIdempotencyFlags(command),
 		skipsRecipientCheck: flags.Bool("skip-recipient-check", false, "send even to an unopened chain, which refunds the payment"),
 	}
 	addOperationIDFlag(command)
@@ -46,14 +46,20 @@ func (f *paymentFlags) buildLeg() client.Leg {
 	}
 }
 
-// applyIdempotency gives operation the key of --idempotency-key. An empty one, as from an unset shell variable, makes it invalid.
-func (f *paymentFlags) applyIdempotency(operation *client.Operation) error {
-	if f.command.Flags().Changed("idempotency-key") {
-		operation.Idempotency = &client.Idempotency{Key: []byte(*f.idempotencyKey), Lifetime: f.keyLifetime.Truncate(time.Millisecond)}
-	} else if f.command.Flags().Changed("idempotency-lifetime") {
-		return errors.New("--idempotency-lifetime needs --idempotency-key")
+// addIdempotencyFlags returns a function that gives an operation the key of --idempotency-key.
+// An empty one, as from an unset shell variable, makes the operation invalid.
+func addIdempotencyFlags(command *cobra.Command) func(*client.Operation) error {
+	flags := command.Flags()
+	key := flags.String("idempotency-key", "", "`text`, such as an order ID, under which a repeat has no effect and prints the first ID")
+	lifetime := flags.Duration("idempotency-lifetime", client.MaxIdempotencyLifetime, "time for which the idempotency key stays in use")
+	return func(operation *client.Operation) error {
+		if flags.Changed("idempotency-key") {
+			operation.Idempotency = &client.Idempotency{Key: []byte(*key), Lifetime: lifetime.Truncate(time.Millisecond)}
+		} else if flags.Changed("idempotency-lifetime") {
+			return errors.New("--idempotency-lifetime needs --idempotency-key")
+		}
+		return nil
 	}
-	return nil
 }
 
 // addWaitFlag adds --wait, and returns the location of the argument of parseWait.

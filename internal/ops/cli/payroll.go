@@ -35,6 +35,7 @@ func newPayrollCommand() *cobra.Command {
 	totalText := command.Flags().String("total", "", "pay nothing unless the rows add up to this `amount`, in the same unit")
 	isDryRun := command.Flags().Bool("dry-run", false, "check the file, the key, the balance and the recipients without paying")
 	waitName := command.Flags().String("wait", "credited", "return once the payments are sent or credited")
+	applyIdempotency := addIdempotencyFlags(command)
 	addOperationIDFlag(command)
 	requireFlags(command, "from")
 	return withConnection(command, operationTimeout, func(ctx context.Context, network *connection, arguments []string) error {
@@ -56,7 +57,7 @@ func newPayrollCommand() *cobra.Command {
 			}
 		}
 		transfer := client.NewTransfer(client.ChainID(*sender), rows.legs...)
-		if err := errors.Join(network.applyOperationID(transfer), transfer.Validate()); err != nil {
+		if err := errors.Join(network.applyOperationID(transfer), applyIdempotency(transfer), transfer.Validate()); err != nil {
 			return fmt.Errorf("%s is not a valid transfer: %w; nothing was paid", arguments[0], err)
 		}
 		summary := fmt.Sprintf("%d payments of %s in all", len(rows.legs), formatAmount(network.Genesis(), rows.total))

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -34,9 +35,11 @@ func (c *connection) checkPayroll(ctx context.Context, transfer *client.Operatio
 		return err
 	case sender.Chain.Owner != key.NewSigner().PublicKey().String():
 		return fmt.Errorf("the signature would be invalid: the keyring lacks key %s, which owns chain %d", sender.Chain.Owner, transfer.Chain)
-	case sender.Chain.Balance < rows.total:
-		return fmt.Errorf("insufficient funds: chain %d has %s, and the rows add up to %s",
-			transfer.Chain, formatAmount(c.Genesis(), sender.Chain.Balance), formatAmount(c.Genesis(), rows.total))
+	case sender.Chain.Status > cairnv1.ChainStatus_CHAIN_STATUS_ACTIVE:
+		return fmt.Errorf("chain %d is %s", transfer.Chain, apiconv.FormatEnum(sender.Chain.Status, "CHAIN_STATUS_"))
+	case sender.Chain.Balance-sender.Chain.Held < rows.total:
+		return fmt.Errorf("insufficient funds: chain %d has %s available, and the rows add up to %s",
+			transfer.Chain, formatAmount(c.Genesis(), sender.Chain.Balance-sender.Chain.Held), formatAmount(c.Genesis(), rows.total))
 	}
 	if err := c.checkRecipients(ctx, rows); err != nil {
 		return err
@@ -212,7 +215,10 @@ func (c *connection) checkRoutes(ctx context.Context, transfer *client.Operation
 		if isExecuted {
 			return nil
 		}
-		return errors.Join(lookupErr, err)
+		err = errors.Join(lookupErr, err)
+	}
+	if err != nil && transfer.Idempotency != nil {
+		return fmt.Errorf("%w; an earlier run with this idempotency key may have paid the file, so keep the key if you edit it", err)
 	}
 	return err
 }
@@ -246,29 +252,34 @@ func (c *connection) checkRecipients(ctx context.Context, rows *payroll) error {
 	for _, leg := range rows.legs {
 		ids = append(ids, leg.Recipient, leg.FirstHop())
 	}
-	kinds, err := c.readChainKinds(ctx, ids)
+	states, err := c.readChainKinds(ctx, ids)
 	if err != nil {
 		return err
 	}
 	for index, leg := range rows.legs {
-		if kinds[leg.Recipient] == cairnv1.ChainKind_CHAIN_KIND_PLACEHOLDER {
+		if states[leg.Recipient].GetKind() == cairnv1.ChainKind_CHAIN_KIND_PLACEHOLDER {
 			return fmt.Errorf("line %d: recipient chain %d has not been opened", rows.lines[index], leg.Recipient)
 		}
-		if leg.HasVia && kinds[leg.Via] != cairnv1.ChainKind_CHAIN_KIND_RELAY {
+		if leg.HasVia && states[leg.Via].GetKind() != cairnv1.ChainKind_CHAIN_KIND_RELAY {
 			return fmt.Errorf("line %d: via chain %d is not a relay", rows.lines[index], leg.Via)
+		}
+		for _, id := range []client.ChainID{leg.Recipient, leg.FirstHop()} {
+			if states[id].GetClosed() {
+				return fmt.Errorf("line %d: chain %d is closed", rows.lines[index], id)
+			}
 		}
 	}
 	return nil
 }
 
-// readChainKinds returns the kind of each of ids, from unproven answers.
-func (c *connection) readChainKinds(ctx context.Context, ids []client.ChainID) (map[client.ChainID]cairnv1.ChainKind, error) {
+// readChainKinds returns the kind of each of ids and whether it is closed, from unproven answers.
+func (c *connection) readChainKinds(ctx context.Context, ids []client.ChainID) (map[client.ChainID]*cairnv1.ChannelState, error) {
 	partitions := map[client.PartitionID][]*cairnv1.ChannelQuery{}
 	for _, id := range slices.Compact(slices.Sorted(slices.Values(ids))) {
 		partition := c.Network().PartitionOf(id)
 		partitions[partition] = append(partitions[partition], &cairnv1.ChannelQuery{Chain: uint64(id)})
 	}
-	kinds := map[client.ChainID]cairnv1.ChainKind{}
+	states := map[client.ChainID]*cairnv1.ChannelState{}
 	for partition, partitionQueries := range partitions {
 		for queries := range slices.Chunk(partitionQueries, cairnv1.MaxReadItems) {
 			response, err := c.GetChannels(ctx, partition, queries, client.ReadOptions{})
@@ -279,9 +290,9 @@ func (c *connection) readChainKinds(ctx context.Context, ids []client.ChainID) (
 				if state.Error != nil {
 					return nil, fmt.Errorf("read chain %d: %w", queries[index].Chain, state.Error)
 				}
-				kinds[client.ChainID(queries[index].Chain)] = state.Kind
+				states[client.ChainID(queries[index].Chain)] = state
 			}
 		}
 	}
-	return kinds, nil
+	return states, nil
 }

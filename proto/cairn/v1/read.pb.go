@@ -1308,7 +1308,9 @@ type ChannelState struct {
 	HasStreams bool `protobuf:"varint,18,opt,name=has_streams,json=hasStreams,proto3" json:"has_streams,omitempty"`
 	// If the partition was upgraded to version 4: the timestamp of its last batch
 	// of version 3. No sequence number covers a message from before the upgrade.
-	ConvertedMs   int64 `protobuf:"varint,19,opt,name=converted_ms,json=convertedMs,proto3" json:"converted_ms,omitempty"`
+	ConvertedMs int64 `protobuf:"varint,19,opt,name=converted_ms,json=convertedMs,proto3" json:"converted_ms,omitempty"`
+	// The chain is closed, so it refunds every credit.
+	Closed        bool `protobuf:"varint,20,opt,name=closed,proto3" json:"closed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1474,6 +1476,13 @@ func (x *ChannelState) GetConvertedMs() int64 {
 		return x.ConvertedMs
 	}
 	return 0
+}
+
+func (x *ChannelState) GetClosed() bool {
+	if x != nil {
+		return x.Closed
+	}
+	return false
 }
 
 type GetPositionRequest struct {
@@ -2036,7 +2045,7 @@ const file_cairn_v1_read_proto_rawDesc = "" +
 	"\a_senderB\f\n" +
 	"\n" +
 	"_recipientB\x06\n" +
-	"\x04_via\"\x91\x06\n" +
+	"\x04_via\"\xa9\x06\n" +
 	"\fChannelState\x12%\n" +
 	"\x05error\x18\x01 \x01(\v2\x0f.cairn.v1.ErrorR\x05error\x12'\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x13.cairn.v1.ChainKindR\x04kind\x12$\n" +
@@ -2058,7 +2067,8 @@ const file_cairn_v1_read_proto_rawDesc = "" +
 	"\fbackpressure\x18\x11 \x01(\tR\fbackpressure\x12\x1f\n" +
 	"\vhas_streams\x18\x12 \x01(\bR\n" +
 	"hasStreams\x12!\n" +
-	"\fconverted_ms\x18\x13 \x01(\x03R\vconvertedMs\"c\n" +
+	"\fconverted_ms\x18\x13 \x01(\x03R\vconvertedMs\x12\x16\n" +
+	"\x06closed\x18\x14 \x01(\bR\x06closed\"c\n" +
 	"\x12GetPositionRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12/\n" +
 	"\aoptions\x18\x02 \x01(\v2\x15.cairn.v1.ReadOptionsR\aoptions\"}\n" +

@@ -20,7 +20,8 @@ func (p *Partition) ReadMessageState(query engine.MessageQuery) (load func() (en
 	}
 	state := engine.MessageState{Kind: protocol.ChainPlaceholder, ParkedCount: p.inbox.CountMessages(query.Chain), ConvertedAt: p.state.ConvertedAt}
 	if slot, found := p.chains.table.Find(query.Chain); found {
-		state.Kind = p.chains.table.GetRow(slot).Kind
+		row := p.chains.table.GetRow(slot)
+		state.Kind, state.IsClosed = row.Kind, row.Status == v4.StatusClosed
 	}
 	if query.Sender != nil {
 		state.Received = protocol.Sequence(p.streams.States()[p.config.Network.PartitionOf(*query.Sender)].Consumed.Length)
