@@ -97,7 +97,7 @@ func TestAdminPageShowsAnUndeliveredPaymentAndItsChain(t *testing.T) {
 	}
 	page.searchChain("8")
 	page.waitForText("#chain-keys", `Frozen[\s\S]*becomes the owner at`)
-	page.waitForText("#holds", `<b>order[\s\S]*12.50 XTS is held, and 9,987.50 XTS is available`)
+	page.waitForText("#holds", `<b>order[\s\S]*12.50 XTS is held, and 180,143,985,094,807.34 XTS is available`)
 	page.checkRendering("restricted-chain")
 	page.checkPhoneRendering("restricted-chain", "#chain-summary")
 

@@ -33,6 +33,7 @@ var (
 // outputFlags holds the kind of file that each flag of each command writes.
 var outputFlags = map[string]fileKind{
 	"audit --balances":               {"a list of balances", `chain,balance\r?\n`},
+	"audit --restrictions":           {"a list of restrictions", `chain,status,held\r?\n`},
 	"audit --save":                   {"a closing", `cairn closing \d`},
 	"archive verify --progress-file": {"a list of verified periods", `\{"network":`},
 	"bench capacity --history":       historyKind,
