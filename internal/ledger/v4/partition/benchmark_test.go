@@ -2,6 +2,7 @@ package partition_test
 
 import (
 	"encoding/binary"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"runtime"
@@ -29,11 +30,15 @@ type workload struct {
 	// A tenth of the payments goes through relayCount relays.
 	relayCount   int
 	hasRandomIDs bool
+	// With usesAccountRules, a third of the payments are holds that are captured after holdRounds, and a tenth have idempotency keys.
+	usesAccountRules bool
 	// warmUp precedes the measured 30 s, so that checkpoints are in their steady state.
 	warmUp time.Duration
 }
 
 const batchInterval, measuredDuration = 50 * time.Millisecond, 30 * time.Second
+
+const holdRounds = 100
 
 // encodingSaver encodes what a save would write, and discards it.
 type encodingSaver struct {
@@ -60,6 +65,8 @@ type recorder struct {
 	merchants *rand.Zipf
 	chains    []protocol.ChainID
 	buildTime time.Duration
+	// holds has the holds of the latest rounds, by their number modulo holdRounds.
+	holds [holdRounds][]*protocol.Operation
 }
 
 func newRecorder(b *testing.B, w workload) *recorder {
@@ -100,6 +107,11 @@ func newRecorder(b *testing.B, w workload) *recorder {
 
 func (r *recorder) drawPayments() {
 	r.pending = make([][]partition.Request, r.partitionCount)
+	holds := &r.holds[len(r.logs[0])%holdRounds]
+	for _, hold := range *holds {
+		r.submitOperation(newResolution(protocol.OperationCaptureHold, hold))
+	}
+	*holds = nil
 	for range r.rate / int(time.Second/batchInterval) {
 		leg := protocol.Leg{Recipient: r.chains[r.random.IntN(len(r.chains))], Amount: protocol.Amount(1 + r.random.IntN(10_000))}
 		if r.merchantCount > 0 {
@@ -108,8 +120,24 @@ func (r *recorder) drawPayments() {
 		if r.relayCount > 0 && r.random.IntN(10) == 0 {
 			leg.HasVia, leg.Via = true, r.chains[r.random.IntN(r.relayCount)]
 		}
-		operation := r.submitTransfer(r.chains[r.random.IntN(len(r.chains))], leg)
+		operation := protocol.Operation{Chain: r.chains[r.random.IntN(len(r.chains))], Kind: protocol.OperationTransfer, Legs: []protocol.Leg{leg}}
 		binary.LittleEndian.PutUint64(operation.Signature[:], r.random.Uint64())
+		if r.usesAccountRules {
+			r.drawRules(&operation)
+		}
+		if submitted := r.submitOperation(operation); submitted.Hold != nil {
+			*holds = append(*holds, submitted)
+		}
+	}
+}
+
+func (r *recorder) drawRules(payment *protocol.Operation) {
+	if r.random.IntN(10) == 0 {
+		payment.Idempotency = &protocol.Idempotency{Key: fmt.Appendf(nil, "order-%d", r.idCount), Lifetime: protocol.MaxIdempotencyLifetime}
+	}
+	if r.random.IntN(3) == 0 {
+		payment.Kind, payment.Owner = protocol.OperationCreateHold, resolverKey
+		payment.Hold = &protocol.HoldTerms{Deadline: r.now.Add(time.Hour)}
 	}
 }
 
@@ -157,6 +185,7 @@ func (r *recorder) followRounds(first, end int, saver partition.Saver) (bodyByte
 func BenchmarkVoter(b *testing.B) {
 	for _, w := range []workload{
 		{name: "corvane", partitionCount: 6, chainCount: 250_000, rate: 30_000, merchantCount: 10_000, relayCount: 16, warmUp: time.Minute},
+		{name: "account-rules", partitionCount: 6, chainCount: 250_000, rate: 30_000, merchantCount: 10_000, relayCount: 16, warmUp: time.Minute, usesAccountRules: true},
 		{name: "24-partitions", partitionCount: 24, chainCount: 250_000, rate: 30_000, merchantCount: 10_000, relayCount: 16, warmUp: time.Minute},
 		{name: "cold", partitionCount: 1, chainCount: 8_000_000, rate: 8_300, hasRandomIDs: true, warmUp: time.Minute},
 	} {
