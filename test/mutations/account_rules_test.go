@@ -59,7 +59,7 @@ var accountRuleMutations = []mutation{
 	},
 	{
 		"a restore does not index the idempotency keys",
-		Substitution{idempotencyDirectory, `t\.indexEntry\(loaded\)`, ``},
+		Substitution{idempotencyDirectory, `t\.indexEntries\(t\.iterateEntries, int\(root\.Count\)\)`, ``},
 		partitionDirectory, "TestKeyReturnsTheFirstPaymentUntilItExpiresOnAnIdleChain", `invalid batch`,
 	},
 	{

@@ -2,6 +2,8 @@ package idempotency
 
 import (
 	"encoding/binary"
+	"math"
+	"math/rand/v2"
 	"runtime"
 	"testing"
 	"time"
@@ -85,8 +87,29 @@ func TestKeyIsUsedAgainBeforeItsExpiredEntryIsRemoved(t *testing.T) {
 
 		commitBatch(each, now.Add(time.Hour))
 		require.Zero(t, each.Map().Root())
-		require.Empty(t, each.expiries)
+		require.Equal(t, make([]slot, minSlotCount), each.index.slots)
 		require.Empty(t, each.counts)
+	}
+}
+
+// The index grows, shrinks, and passes the time at which the low 32 bits of an expiry wrap.
+func TestRandomKeysMatchAMap(t *testing.T) {
+	const keyCount = 3000
+	random, table := rand.New(rand.NewPCG(1, 2)), openTable(t, merkle.Ref{}, nil)
+	expiries, now := map[int]protocol.Timestamp{}, start|math.MaxUint32-10_000
+	for step := range 400 {
+		var operations []*protocol.Operation
+		for _, number := range random.Perm(keyCount)[:random.IntN(1+step%100*4)] {
+			operation := newKeyedTransfer(7, number, now, time.Duration(1+random.IntN(1000))*time.Millisecond)
+			result, _ := checkKey(table, operation, now)
+			require.Equal(t, now < expiries[number], result == protocol.ResultRepeated, "key %d in step %d", number, step)
+			if result == protocol.ResultApplied {
+				operations, expiries[number] = append(operations, operation), now.Add(operation.Idempotency.Lifetime)
+			}
+		}
+		commitBatch(table, now, operations...)
+		require.EqualValues(t, table.Map().Count(), table.index.count)
+		now += protocol.Timestamp(random.IntN(100))
 	}
 }
 

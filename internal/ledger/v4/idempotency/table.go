@@ -2,11 +2,13 @@
 // the partition and not to their chains, so that they expire on idle chains too, and share one budget.
 // docs/internals/account-rules.md has the rules.
 //
-// The package reads no clock, and does no I/O except in Open. It may import the protocol packages.
+// The package reads no clock, and does no I/O except in Open. It may import cpucache and the protocol packages.
 package idempotency
 
 import (
 	"fmt"
+	"iter"
+	"slices"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
@@ -18,8 +20,8 @@ import (
 type Table struct {
 	// entries maps a v4.KeyPosition to its v4.KeyUse. It has every page in memory, so no use of it can fail.
 	entries merkle.Map
-	// expiries has the latest expiry of each ID in entries.
-	expiries map[v4.KeyID]protocol.Timestamp
+	// index has a slot for each of entries. A key has several if it was used again before a batch had room to remove it.
+	index expiryIndex
 	// counts has the number of entries of each chain that has any.
 	counts map[protocol.ChainID]uint32
 }
@@ -36,11 +38,8 @@ func Open(root merkle.Ref, pages merkle.PageSource) (*Table, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the idempotency keys: %w", err)
 	}
-	t := &Table{entries: entries, expiries: make(map[v4.KeyID]protocol.Timestamp, root.Count), counts: map[protocol.ChainID]uint32{}}
-	t.iterateEntries(func(loaded entry) bool {
-		t.indexEntry(loaded)
-		return true
-	})
+	t := &Table{entries: entries, index: newExpiryIndex(), counts: map[protocol.ChainID]uint32{}}
+	t.indexEntries(t.iterateEntries, int(root.Count))
 	return t, nil
 }
 
@@ -50,7 +49,8 @@ func (t *Table) Map() merkle.Map { return t.entries }
 // iterateEntries yields the entries in the order of their expiry.
 func (t *Table) iterateEntries(yield func(entry) bool) {
 	assertInMemory(t.entries.Iterate(nil, func(key, value []byte) bool {
-		return yield(entry{v4.ParseKeyPosition(key), decodeUse(value).Chain})
+		chain, _ := codec.DecodeUvarint(value)
+		return yield(entry{v4.ParseKeyPosition(key), protocol.ChainID(chain)})
 	}))
 }
 
@@ -67,33 +67,38 @@ func assertInMemory(err error) {
 
 // findUse returns the use of a key that has not expired at batch time now.
 func (t *Table) findUse(id v4.KeyID, now protocol.Timestamp) (use v4.KeyUse, found bool) {
-	position := v4.KeyPosition{Expiry: t.expiries[id], ID: id}
-	if position.Expiry <= now {
-		return use, false
-	}
-	value, found, err := t.entries.Get(position.AppendTo(make([]byte, 0, merkle.MaxKeySize)))
-	assertInMemory(err)
-	return decodeUse(value), found
+	found = t.index.hasMatch(id, now, func(expiry protocol.Timestamp) bool {
+		position := v4.KeyPosition{Expiry: expiry, ID: id}
+		value, isPresent, err := t.entries.Get(position.AppendTo(make([]byte, 0, merkle.MaxKeySize)))
+		if assertInMemory(err); isPresent {
+			use = decodeUse(value)
+		}
+		return isPresent
+	})
+	return use, found
 }
 
-func (t *Table) indexEntry(added entry) {
-	t.expiries[added.ID] = added.Expiry
-	t.counts[added.chain]++
+// indexEntries inserts the slots of count entries in a pass of their own, in which their cache misses overlap.
+func (t *Table) indexEntries(entries iter.Seq[entry], count int) {
+	slots := make([]slot, 0, count)
+	for added := range entries {
+		slots = append(slots, t.index.computeSlot(added.KeyPosition))
+		t.counts[added.chain]++
+	}
+	t.index.insertSlots(slots)
 }
 
 // Commit applies a finished update of the current version of t.
 func (t *Table) Commit(update *Update) {
+	if len(update.removed)+len(update.added) == 0 {
+		return
+	}
 	for _, removed := range update.removed {
-		// A key can be used again before a batch has had room to remove its expired entry.
-		if t.expiries[removed.ID] == removed.Expiry {
-			delete(t.expiries, removed.ID)
-		}
+		t.index.removeSlot(t.index.computeSlot(removed.KeyPosition))
 		if t.counts[removed.chain]--; t.counts[removed.chain] == 0 {
 			delete(t.counts, removed.chain)
 		}
 	}
-	for _, added := range update.added {
-		t.indexEntry(added)
-	}
+	t.indexEntries(slices.Values(update.added), len(update.added))
 	t.entries = update.entries
 }
