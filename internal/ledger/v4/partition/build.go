@@ -33,7 +33,7 @@ type Input struct {
 
 // Limits bounds a built batch. A field that is 0 has its default.
 type Limits struct {
-	// Bytes bounds the encoded arrivals, and likewise the messages from the inbox and the operations. The first of each always fits.
+	// Bytes bounds the encoded arrivals, and likewise the messages from the inbox, the operations and their payouts. The first of each always fits.
 	Bytes int
 	// InboxMessages bounds the messages that are taken from the inbox. If it is negative, none are.
 	InboxMessages int
@@ -43,8 +43,10 @@ type Limits struct {
 
 const (
 	// maxInputBytes is the largest Limits.Bytes. Three times that, the lists of subscribers
-	// that v4.MaxBatchMessages permits, and maxCheckpoints fit protocol.MaxBodyBytes.
+	// that v4.MaxBatchMessages permits, maxPayoutBytes and maxCheckpoints fit protocol.MaxBodyBytes.
 	maxInputBytes = 3 << 20
+	// maxPayoutBytes bounds the legs that the captures and closures of a batch pay, which the sizes of those operations do not include.
+	maxPayoutBytes = 2 << 20
 	// maxCheckpoints is the largest Limits.Checkpoints.
 	maxCheckpoints = 8192
 	// defaultInboxMessages is the default of Limits.InboxMessages.

@@ -25,6 +25,7 @@ type blockBuilder struct {
 	// outgoing holds the messages of the current input.
 	outgoing []v4.Message
 	totals   messageTotals
+	payouts  byteBudget
 	// streamRoom is what remains of Input.StreamRoom.
 	streamRoom []int
 	// waitingSenders holds the senders of the current block of which a message must wait.
@@ -37,6 +38,7 @@ func (b *blockBuilder) reset(parent *builder) {
 	b.consumed = slices.Grow(b.consumed[:0], len(parent.messages))
 	b.executed = slices.Grow(b.executed[:0], len(parent.input.Operations))
 	b.totals = messageTotals{}
+	b.payouts = byteBudget{limit: min(parent.limits.Bytes, maxPayoutBytes)}
 	b.inbox.Reset(e.partition.inbox, e.header.Timestamp)
 	e.startPass()
 }
@@ -159,6 +161,9 @@ func (b *blockBuilder) addOperations(block *v4.Block, candidates []candidate) {
 }
 
 func (b *blockBuilder) addOperation(operation *protocol.Operation) {
+	if payout := b.decision.Payout; len(payout) > 0 && !b.payouts.admitItem(int(v4.CountHoldBytes(payout))) {
+		return
+	}
 	b.executed = append(b.executed, b.decision.NewExecuted(operation))
 	b.outgoing = b.executed[len(b.executed)-1].AppendOutgoing(b.outgoing[:0], 0)
 	if b.builder.execution.backpressure.checkMessages(b.outgoing) != nil || !b.admitOutgoing() {

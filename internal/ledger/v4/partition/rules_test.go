@@ -160,6 +160,26 @@ func TestKeyReturnsTheFirstPaymentUntilItExpiresOnAnIdleChain(t *testing.T) {
 	require.Zero(t, n.nodes[0][0].State().Keys)
 }
 
+// A capture has 30 times fewer bytes than the legs that it adds to its block.
+func TestCapturesOfTheLargestHoldsFitTheirBatches(t *testing.T) {
+	const chainCount, holdsPerChain = 300, 13
+	n := newTestNetwork(t, networkOptions{partitionCount: 1, nodeCount: 1, chainCount: chainCount})
+	var holds []*protocol.Operation
+	for index := range protocol.ChainID(chainCount * holdsPerChain) {
+		hold := newHold(1+index%chainCount, 1, n.now.Add(time.Hour))
+		leg := protocol.Leg{Recipient: 1 + index%chainCount, Amount: 1, Reference: make([]byte, protocol.MaxReferenceBytes)}
+		hold.Legs = slices.Repeat([]protocol.Leg{leg}, protocol.MaxHoldLegs)
+		holds = append(holds, n.submitOperation(hold))
+	}
+	n.settlePayments()
+	for _, hold := range holds {
+		n.submitOperation(newResolution(protocol.OperationCaptureHold, hold))
+	}
+	require.Less(t, len(n.certifyBatch(0, 0, n.newInput(0, 0)).Encoded), protocol.MaxBodyBytes/4)
+	n.settlePayments()
+	n.requireOrdinaryRow(customer)
+}
+
 // newRuledProposal returns a valid batch in which each of the chains from 2 to 8 has an operation that a rule decides.
 func newRuledProposal(t *testing.T) (_ *testNetwork, _ certifiedBatch, expiredHold *protocol.Operation) {
 	n := newRuledNetwork(t)
