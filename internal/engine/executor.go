@@ -169,6 +169,8 @@ type Status struct {
 	ChainCount uint64
 	// OutboxMessages counts the undelivered messages of the running chains.
 	OutboxMessages uint64
+	// IdempotencyKeys counts the keys in use, from protocol version 4 on.
+	IdempotencyKeys uint64
 	// RebuiltOutboxMessages counts the messages that Open rebuilt from checkpoints.
 	RebuiltOutboxMessages uint64
 	UncoveredChains       int

@@ -82,8 +82,7 @@ func (s *sender) FindSigningKey(operation *protocol.Operation, epoch *protocol.E
 
 // explainMissingHold gives the final answer only if the ID of the hold can no longer execute, because this node may lag.
 func (s *sender) explainMissingHold(id protocol.OperationID) error {
-	status, _, err := s.state.partition.FindOperation(s.draft.Chain, id)
-	if err != nil || status == partition.OperationPending {
+	if _, hasExecuted, _ := s.FindOutcome(id); !hasExecuted && s.timestamp <= id.Timestamp().Add(s.state.network.OperationTTL) {
 		return fmt.Errorf("%w: chain %d has not created hold %s yet", engine.ErrUnknownHold, s.draft.Chain, id)
 	}
 	return fmt.Errorf("%w: hold %s of chain %d was captured or voided, has expired, or was never created", engine.ErrHoldNotOpen, id, s.draft.Chain)

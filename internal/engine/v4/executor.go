@@ -106,7 +106,7 @@ func (x *Executor) Status() engine.Status {
 	}
 	if !x.IsReplaying() {
 		status.ChainCount, status.OutboxMessages = uint64(x.partition.CountChains()), x.countUndelivered()
-		status.UncoveredChains = x.partition.CountUncovered()
+		status.UncoveredChains, status.IdempotencyKeys = x.partition.CountUncovered(), x.partition.State().Keys.Count
 		status.OldestUncovered, _ = x.FindOldestUncovered(nil)
 	}
 	status.LoadedChains = int(status.ChainCount)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 	"github.com/corvane-pay/cairn/internal/replica"
 )
 
@@ -123,6 +125,65 @@ func TestEveryRuleHoldsAcrossAWipeOfEachValidatorInTurn(t *testing.T) {
 	}
 	capture := protocol.Operation{Chain: holding, Kind: protocol.OperationCaptureHold, Hold: &protocol.HoldTerms{ID: hold.ID}}
 	requireResult(first, protocol.ResultApplied, resolverSigner, capture)
+	s.healNetwork()
+	s.requireRecovery()
+	require.NoError(t, s.checker.violation)
+}
+
+// The keys span many pages, and the holds of one chain are as large as any quota permits.
+func TestLargeStateOfTheRulesSurvivesAWipeAndDamagedPages(t *testing.T) {
+	t.Parallel()
+	const payer, keyCount = congestingChain, 700
+	s := launchVersion4(t, *firstSeed, func(chosen *scenario) {
+		enableAccountRules(chosen)
+		chosen.canCongest = true
+		chosen.partitionCount, chosen.options.MaxBatchMessages = 1, replica.DefaultOptions().MaxBatchMessages
+	})
+	s.executeOn(s.nodes[0], registrarSigner, protocol.Operation{
+		Chain: payer, Kind: protocol.OperationSetQuota, Quota: &protocol.Quota{HoldBytes: protocol.MaxHoldBytes},
+	})
+	hold := newSimulatedHold(payer, payer+1, 1, s.scheduler.Now().Add(time.Hour))
+	hold.Legs[0].Reference = make([]byte, protocol.MaxReferenceBytes)
+	hold.Legs = slices.Repeat(hold.Legs, protocol.MaxHoldLegs)
+	operations := slices.Repeat([]protocol.Operation{hold}, int(protocol.MaxHoldBytes/v4.CountHoldBytes(hold.Legs)))
+	for number := range keyCount {
+		order := newSimulatedPayment(payer+1, payer+1, 1)
+		order.Idempotency = &protocol.Idempotency{Key: fmt.Append(nil, number), Lifetime: time.Hour}
+		operations = append(operations, order)
+	}
+	certifiedCount := 0
+	for _, operation := range operations {
+		operation.ID = s.drawOperationID()
+		s.submitOperation(s.signWith(ownerSigner, operation), func() { certifiedCount++ })
+	}
+	s.waitUntil("certificates", func() bool { return certifiedCount == len(operations) })
+	s.runFor(2 * s.network.OutcomeRetention)
+
+	requireIntactState := func(n *node) {
+		s.startNode(n)
+		s.waitUntil("start", s.areNodesReady)
+		s.runFor(s.network.CheckpointInterval)
+		require.EqualValues(t, keyCount, n.process.getReplica(0).Status().Ledger.IdempotencyKeys)
+		_, repeat := s.executeOn(n, ownerSigner, operations[len(operations)-keyCount])
+		_, excess := s.executeOn(n, ownerSigner, hold)
+		require.NoError(t, errors.Join(s.checker.violation, repeat.Err, excess.Err))
+		require.Equal(t, protocol.ResultRepeated, repeat.Outcome.Result)
+		require.Equal(t, protocol.ResultQuotaExceeded, excess.Outcome.Result)
+	}
+	s.wipeNode(s.nodes[0])
+	requireIntactState(s.nodes[0])
+	s.crashNode(s.nodes[1])
+	requireIntactState(s.nodes[1])
+	require.Zero(t, s.nodes[1].process.getReplica(0).Status().Restore.DownloadedBytes)
+
+	damaged := s.nodes[2]
+	keys, err := damaged.process.stores[0].ListKeys()
+	require.NoError(t, err)
+	for _, key := range keys {
+		s.corruptItem(damaged, damaged.process.stores[0], key)
+	}
+	s.crashNode(damaged)
+	requireIntactState(damaged)
 	s.healNetwork()
 	s.requireRecovery()
 	require.NoError(t, s.checker.violation)
