@@ -12,6 +12,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
 	"github.com/corvane-pay/cairn/internal/ops/netclient"
 	"github.com/corvane-pay/cairn/internal/recovery"
+	"github.com/corvane-pay/cairn/internal/replica"
 )
 
 // launchForSilentRollback returns a network in which each node hosts one partition, and pruning needs two archives.
@@ -46,11 +47,8 @@ func (n *testNetwork) savePayerImages() (restoreImages func()) {
 	}
 }
 
-// resumeInconsistentStreams waits until every validator's node is suspended, and then submits a resume statement.
-func (n *testNetwork) resumeInconsistentStreams() {
-	for _, node := range n.ListValidatorNodes() {
-		n.waitUntil(func() bool { return n.hasRecoveryCause(node, recovery.CauseInconsistentStream) })
-	}
+// resumePartitions submits a resume statement, and returns when every node has applied it.
+func (n *testNetwork) resumePartitions() {
 	n.submitStatement("resume", n.proposeStatement("resume", ""), "", n.ListValidatorNodes(0)...)
 	n.waitUntilRolledBack()
 }
@@ -65,11 +63,15 @@ func TestSilentRollbackOfOnePartitionCannotChangeTheSupplyOfVersion4(t *testing.
 
 	restoreImages()
 
-	n.resumeInconsistentStreams()
+	for _, node := range n.ListValidatorNodes() {
+		n.waitUntil(func() bool { return n.hasRecoveryCause(node, recovery.CauseInconsistentStream) })
+	}
+	n.resumePartitions()
 	n.requireConsistentLedger(keptBalance)
 }
 
 // After the rollback only the second archive has the pruned batches, and with them the second payment.
+// No progress record vouches for the end of its log, so the network needs a resume statement in either case.
 func TestSilentRollbackAfterPruningKeepsWhatTheOtherArchiveHas(t *testing.T) {
 	t.Parallel()
 	for name, isArchiveBehind := range map[string]bool{"the other archive lacks a debit": true, "the other archive has every debit": false} {
@@ -88,8 +90,11 @@ func TestSilentRollbackAfterPruningKeepsWhatTheOtherArchiveHas(t *testing.T) {
 
 			if isArchiveBehind {
 				require.NoError(t, n.Start(n.NewContext(), n.ListArchiveNodes(1)))
-				n.resumeInconsistentStreams()
 			}
+			payerNodes, recipientNodes := n.splitNodes(1)
+			n.waitForFailure(payerNodes, "the state may be old")
+			n.waitForFailure(recipientNodes, replica.ErrPartitionSuspended.Error())
+			n.resumePartitions()
 			n.requireConsistentLedger(keptBalance)
 		})
 	}
