@@ -78,3 +78,4 @@ outcome log, so genesis now has them, and the special case is gone.
 
 The account rules have operation kinds, results, a status, and fields in the extension and the epoch record. Idempotency keys get a second log per partition and not a map per chain,
 because they must expire on idle chains and share a budget. The draining epoch of the upgrade has no field yet.
+[The rules as built](account-rules.md) changed the formats of holds and keys.
