@@ -195,6 +195,29 @@ func (m *version4Model) executeOnAccount(a *accountModel, executed *v4.Executed,
 	return expected
 }
 
+// followRestrictions replaces checkResult without hasAccounts. It takes the result from the block, and
+// keeps only the status and the holds of chain, which no earlier protocol version has.
+func (m *version4Model) followRestrictions(block blockID, chain *chainModel, executed *v4.Executed) {
+	operation := &executed.Operation
+	isControl := slices.Contains(controllerKinds, operation.Kind) && operation.Kind != protocol.OperationRecoverOwner
+	if executed.Result != protocol.ResultApplied || !isControl && operation.Hold == nil {
+		return
+	}
+	if chain.row.account == nil {
+		chain.row.account = &accountModel{}
+	}
+	switch account, cause := chain.row.account, m.findMissingSigner(chain.row.account, operation); {
+	case cause != "":
+		m.addViolation(CheckLedgerRules, "block %d of chain %d executed a %s operation, but %s", block.height, block.chain, operation.Kind, cause)
+	case isControl:
+		m.executeControl(account, executed, 0)
+	case operation.Kind == protocol.OperationCreateHold:
+		account.addHold(operation)
+	default:
+		account.resolveHold(operation)
+	}
+}
+
 // listRestrictions returns the chains of the partition that are not active, or that have money on hold at time now.
 func (p *partition) listRestrictions(now protocol.Timestamp) (restrictions []Restriction) {
 	for id, chain := range p.chains {

@@ -57,6 +57,15 @@ func TestModelOfAccountRulesAgreesWithTheExecutor(t *testing.T) {
 		requireChecksPassed(t, report)
 		require.Equal(t, expected.Ledger, report.Ledger)
 
+		// A closing from before a conversion has no accounts either.
+		accounts := n.accounts
+		n.accounts = nil
+		report = n.runAudit(Options{})
+		require.NoError(t, report.Err(), "seed %d", seed)
+		require.True(t, report.Ledger.HasRestrictions)
+		require.Equal(t, expected.Ledger.Restrictions, report.Ledger.Restrictions)
+		n.accounts = accounts
+
 		n.statusHeight, n.listHeight, n.listStep = 20, 25, 3
 		report = n.runAudit(Options{StateOnly: true})
 		require.NoError(t, report.Err(), "seed %d", seed)

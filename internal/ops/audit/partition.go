@@ -55,7 +55,7 @@ type partition struct {
 	// inFlight holds the unconsumed messages to this partition's chains.
 	inFlight map[messageKey]timedMessage
 	controls controlModel
-	// hasAccounts reports that exactly the open chains have a rowModel.account.
+	// hasAccounts reports that exactly the open chains have a rowModel.account. Otherwise one has only its status and holds.
 	hasAccounts bool
 	// convertedHeight is that of the last batch of version 3, if the replay has passed it.
 	convertedHeight protocol.BatchHeight

@@ -214,7 +214,7 @@ func (a *auditor) captureLedger(timestamp protocol.Timestamp) *Ledger {
 	ledger := &Ledger{Time: (timestamp + 1).Time(), Supply: a.genesis.Supply, InFlight: []Payment{}, HasRestrictions: true}
 	for _, p := range a.partitions {
 		ledger.Restrictions = append(ledger.Restrictions, p.listRestrictions(timestamp)...)
-		ledger.HasRestrictions = ledger.HasRestrictions && (p.version4 == nil || p.hasAccounts)
+		ledger.HasRestrictions = ledger.HasRestrictions && (p.version4 == nil || p.hasFullModel)
 		for id := range p.observations {
 			p.getChain(id)
 		}

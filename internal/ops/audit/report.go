@@ -102,7 +102,7 @@ type Ledger struct {
 	// Balances is in chain order, and omits the admin chain.
 	Balances []Balance `json:"-"`
 	// Restrictions lists, in chain order, the chains that are frozen or closed or have open holds. Only
-	// an audit with HasRestrictions knows them: one from a closing, or from genesis with its accounts.
+	// an audit with HasRestrictions knows them: one from a closing, or from genesis.
 	Restrictions    []Restriction `json:"-"`
 	HasRestrictions bool          `json:"-"`
 }

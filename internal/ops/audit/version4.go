@@ -141,6 +141,8 @@ func (m *version4Model) applyBlock(block *v4.Block, hash protocol.Hash) {
 		m.applyOperation(id, &executed.Operation, executed.Result, listPaidLegs(executed))
 		if m.hasAccounts {
 			m.checkResult(id, chain, executed, chain.startBalance+chain.balanceChange+change)
+		} else if m.hasFullModel {
+			m.followRestrictions(id, chain, executed)
 		}
 		if m.hasFullModel && executed.Operation.Idempotency != nil && executed.Result == protocol.ResultApplied {
 			m.keys.addKey(&executed.Operation, m.header.Timestamp)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -101,7 +102,7 @@ func writeBalances(filePath string, balances []audit.Balance) error {
 
 func writeRestrictions(filePath string, ledger audit.Ledger) error {
 	if !ledger.HasRestrictions {
-		return fmt.Errorf("--restrictions needs an audit from a closing, or from genesis with %s", netdir.AccountsFile)
+		return errors.New("--restrictions needs an audit from a closing or from genesis")
 	}
 	content := []byte("chain,status,held\n")
 	for _, restriction := range ledger.Restrictions {
