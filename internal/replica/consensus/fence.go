@@ -274,6 +274,8 @@ func (f *fence) establishFence() bool {
 	usesAuthorization := false
 	if summary.sufficient {
 		usesAuthorization, f.err = f.checkContinuation(&summary)
+	} else {
+		f.err = f.checkEpochReached(&summary)
 	}
 	if !summary.sufficient || f.err != nil {
 		f.sufficientTime = time.Time{}

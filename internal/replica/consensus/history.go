@@ -92,6 +92,18 @@ func (f *fence) checkContinuation(summary *answerSummary) (usesAuthorization boo
 	return true, err
 }
 
+// checkEpochReached sets f.cause and returns an error if every peer has answered, and the partition is still two epochs
+// behind. The latest committee change then proves a batch that no peer has, so no further answer can be sufficient.
+func (f *fence) checkEpochReached(summary *answerSummary) error {
+	highest, latest := &f.highest.Header, f.getLatestEpoch()
+	if len(summary.missing) > 0 || summary.anyPassed || highest.NextEpoch()+1 >= latest {
+		return nil
+	}
+	f.cause = recovery.CauseInconsistentCommittee
+	return oldStateError(fmt.Sprintf(`partition %d: the state is old: it has certified a batch in epoch %d, but the last known batch is %s, of epoch %d: `+
+		`bring back a later disk, or give up any later batch with "cairn resume"`, highest.Partition, latest-1, protocol.NewKnownBatch(highest), highest.Epoch))
+}
+
 // describeOldState explains f.cause to an operator.
 func (f *fence) describeOldState() string {
 	switch f.cause {
