@@ -43,8 +43,8 @@ type EpochRecord struct {
 	// NotAfter, unless it is 0, is the latest timestamp of a batch that may apply the change
 	// to this record. Only an epoch of Version3 or later can certify a record that has one.
 	NotAfter Timestamp `json:"not_after_ms,omitempty"`
-	// DrainTimeout, unless it is 0, makes this a draining epoch, and is the time after which the drain is cancelled.
-	DrainTimeout time.Duration `json:"drain_timeout_ns,omitempty"`
+	// DrainSeconds, unless it is 0, makes this a draining epoch, and is the timeout after which the drain is cancelled.
+	DrainSeconds uint32 `json:"drain_timeout_s,omitempty"`
 	// EpochExtension is zero unless genesis or an epoch of Version4 has started this one.
 	EpochExtension
 }
@@ -55,10 +55,6 @@ const flagNotAfter = 0x80
 
 // flagExtension is added likewise if the record ends with an EpochExtension.
 const flagExtension = 0x100
-
-// flagDrain is added likewise if the record has a DrainTimeout. A build without Version4 cannot decode such a
-// record, and so votes for no drain.
-const flagDrain = 0x200
 
 // The default and the range of EpochRecord.LeaderTerm.
 const (
@@ -122,8 +118,8 @@ func (r *EpochRecord) Validate() error {
 		return fmt.Errorf("governance threshold is %d, expected 1 to %d", r.GovernanceThreshold, len(r.GovernanceKeys))
 	case r.RegistrarKey.IsZero():
 		return errors.New("registrar key is missing")
-	case r.ProtocolVersion == 0:
-		return errors.New("protocol version is 0, expected at least 1")
+	case r.ProtocolVersion == 0 || r.ProtocolVersion >= drainSecondWeight:
+		return fmt.Errorf("protocol version is %d, expected 1 to %d", r.ProtocolVersion, drainSecondWeight-1)
 	case r.LeaderTerm != 0 && !r.HasVersion(Version2):
 		return fmt.Errorf("a leader term needs protocol version %d, but the version is %d", Version2, r.ProtocolVersion)
 	case r.GetLeaderTerm() < minLeaderTerm || r.GetLeaderTerm() > maxLeaderTerm:
@@ -184,19 +180,13 @@ func (r *EpochRecord) AppendTo(buffer []byte) []byte {
 	if r.hasExtension() {
 		threshold |= flagExtension
 	}
-	if r.IsDraining() {
-		threshold |= flagDrain
-	}
 	buffer = codec.AppendCount(codec.AppendArrays(buffer, r.GovernanceKeys), threshold)
-	buffer = codec.AppendUvarint(append(buffer, r.RegistrarKey[:]...), r.ProtocolVersion)
+	buffer = codec.AppendUvarint(append(buffer, r.RegistrarKey[:]...), r.encodeVersion())
 	if r.HasVersion(Version2) {
 		buffer = codec.AppendInt64(buffer, r.LeaderTerm)
 	}
 	if r.NotAfter != 0 {
 		buffer = codec.AppendInt64(buffer, r.NotAfter)
-	}
-	if r.IsDraining() {
-		buffer = codec.AppendInt64(buffer, r.DrainTimeout)
 	}
 	if r.hasExtension() {
 		buffer = r.appendExtension(buffer)
@@ -210,12 +200,12 @@ func (r *EpochRecord) Decode(reader *codec.Reader) {
 	r.Members = codec.ReadList[Member](reader, MaxMembers)
 	r.GovernanceKeys = codec.ReadArrays[PublicKey](reader, MaxGovernanceKeys)
 	threshold := codec.ReadUnsigned[uint16](reader)
-	if threshold >= 2*flagDrain {
+	if threshold >= 2*flagExtension {
 		reader.Failf("governance threshold %#x has unknown flags", threshold)
 	}
-	r.GovernanceThreshold = int(threshold &^ (flagNotAfter | flagExtension | flagDrain))
+	r.GovernanceThreshold = int(threshold &^ (flagNotAfter | flagExtension))
 	reader.ReadFixed(r.RegistrarKey[:])
-	r.ProtocolVersion = codec.ReadUnsigned[uint32](reader)
+	r.decodeVersion(codec.ReadUnsigned[uint32](reader))
 	if r.HasVersion(Version2) {
 		r.LeaderTerm = time.Duration(reader.ReadInt64())
 	}
@@ -223,12 +213,6 @@ func (r *EpochRecord) Decode(reader *codec.Reader) {
 		r.NotAfter = Timestamp(reader.ReadInt64())
 		if r.NotAfter == 0 {
 			reader.Failf("record of epoch %d has the deadline 0", r.Epoch)
-		}
-	}
-	if threshold&flagDrain != 0 {
-		r.DrainTimeout = time.Duration(reader.ReadInt64())
-		if !r.IsDraining() {
-			reader.Failf("record of epoch %d has the drain timeout 0", r.Epoch)
 		}
 	}
 	if threshold&flagExtension != 0 {

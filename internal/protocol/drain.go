@@ -11,15 +11,29 @@ import (
 // the record of a draining epoch, and so authorizes both of its derived successors: the upgrade, once every partition
 // is drained, and the cancellation, once the timeout has passed. See docs/internals/upgrade.md.
 
-// The default and the range of EpochRecord.DrainTimeout.
-const (
-	DefaultDrainTimeout = 30 * time.Second
-	minDrainTimeout     = time.Second
-	maxDrainTimeout     = 10 * time.Minute
-)
+// MaxDrainTimeout bounds EpochRecord.DrainSeconds.
+const MaxDrainTimeout = 10 * time.Minute
+
+// drainSecondWeight is added to the encoded protocol version of a record for each of its DrainSeconds. A build
+// without Version4 can then decode the change, and stops before the epoch with the advice to upgrade. A
+// field that it cannot decode would make it take its log for forged, and restore again and again.
+const drainSecondWeight = 256
+
+func (r *EpochRecord) encodeVersion() uint32 {
+	return r.ProtocolVersion + drainSecondWeight*r.DrainSeconds
+}
+
+func (r *EpochRecord) decodeVersion(encoded uint32) {
+	r.ProtocolVersion, r.DrainSeconds = encoded%drainSecondWeight, encoded/drainSecondWeight
+}
 
 // IsDraining reports whether the batches of r's epoch may have no operation but committee changes.
-func (r *EpochRecord) IsDraining() bool { return r.DrainTimeout != 0 }
+func (r *EpochRecord) IsDraining() bool { return r.DrainSeconds != 0 }
+
+// GetDrainTimeout returns DrainSeconds as a duration.
+func (r *EpochRecord) GetDrainTimeout() time.Duration {
+	return time.Duration(r.DrainSeconds) * time.Second
+}
 
 // DeriveUpgrade returns the successor of the draining record r that activates Version4.
 func (r *EpochRecord) DeriveUpgrade() *EpochRecord {
@@ -31,7 +45,7 @@ func (r *EpochRecord) DeriveUpgrade() *EpochRecord {
 // DeriveCancellation returns the successor of the draining record r that admits operations under Version3 again.
 func (r *EpochRecord) DeriveCancellation() *EpochRecord {
 	next := *r
-	next.Epoch, next.DrainTimeout, next.NotAfter = r.Epoch+1, 0, 0
+	next.Epoch, next.DrainSeconds, next.NotAfter = r.Epoch+1, 0, 0
 	return &next
 }
 
@@ -55,8 +69,8 @@ func (r *EpochRecord) validateDrain() error {
 		return nil
 	case r.ProtocolVersion != Version3:
 		return fmt.Errorf("a drain needs protocol version %d, but the version is %d", Version3, r.ProtocolVersion)
-	case r.DrainTimeout < minDrainTimeout || r.DrainTimeout > maxDrainTimeout:
-		return fmt.Errorf("drain timeout is %s, expected %s to %s", r.DrainTimeout, minDrainTimeout, maxDrainTimeout)
+	case r.GetDrainTimeout() > MaxDrainTimeout:
+		return fmt.Errorf("drain timeout is %s, expected at most %s", r.GetDrainTimeout(), MaxDrainTimeout)
 	}
 	return nil
 }
@@ -113,8 +127,8 @@ func checkDrained(readiness []Certificate) error {
 
 func (r *EpochRecord) checkTimedOut(parameters *Parameters, readiness []Certificate) error {
 	header := &readiness[parameters.PartitionOf(AdminChain)].Header
-	if elapsed := header.Timestamp.Sub(header.EpochStart); elapsed < r.DrainTimeout {
-		return fmt.Errorf("%w: the drain has lasted %s, and its timeout is %s", ErrUnauthorized, elapsed, r.DrainTimeout)
+	if elapsed := header.Timestamp.Sub(header.EpochStart); elapsed < r.GetDrainTimeout() {
+		return fmt.Errorf("%w: the drain has lasted %s, and its timeout is %s", ErrUnauthorized, elapsed, r.GetDrainTimeout())
 	}
 	return nil
 }

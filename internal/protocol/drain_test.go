@@ -2,7 +2,6 @@ package protocol_test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,7 +10,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
 )
 
-const drainTimeout = 30 * time.Second
+const drainSeconds = 30
 
 func newVersion3Committee() *protocoltest.Committee {
 	committee := protocoltest.NewCommittee(4, 2)
@@ -21,7 +20,7 @@ func newVersion3Committee() *protocoltest.Committee {
 
 func newDrainingCommittee() *protocoltest.Committee {
 	committee := newVersion3Committee()
-	committee.Record.Epoch, committee.Record.DrainTimeout = 1, drainTimeout
+	committee.Record.Epoch, committee.Record.DrainSeconds = 1, drainSeconds
 	return committee
 }
 
@@ -73,7 +72,7 @@ func TestUpgradeNeedsDrainedIntervalsThatOverlap(t *testing.T) {
 
 func TestCancellationNeedsTheTimeoutOrSignatures(t *testing.T) {
 	committee := newDrainingCommittee()
-	verifier, timeout := committee.NewVerifier(t), protocol.Timestamp(drainTimeout.Milliseconds())
+	verifier, timeout := committee.NewVerifier(t), protocol.Timestamp(drainSeconds * 1000)
 	early := &protocol.CommitteeChange{
 		Record:    *committee.Record.DeriveCancellation(),
 		Readiness: certifyReadiness(committee, drainedInterval{0, timeout - 1}, drainedInterval{0, timeout - 1}),
@@ -120,8 +119,10 @@ func TestVersion4FollowsOnlyADrainOfVersion3(t *testing.T) {
 
 	running.ProtocolVersion = protocol.Version2
 	require.ErrorContains(t, running.CheckSuccessor(&draining), "the current version is 2")
-	draining.DrainTimeout = time.Hour
+	draining.DrainSeconds = 3600
 	require.ErrorContains(t, draining.Validate(), "drain timeout is 1h0m0s")
+	running.ProtocolVersion = protocol.Version3 + 256
+	require.ErrorContains(t, running.Validate(), "protocol version is 259", "it would have the digest of a draining record")
 	draining.ProtocolVersion = protocol.Version4
 	require.ErrorContains(t, draining.Validate(), "a drain needs protocol version 3")
 }

@@ -111,7 +111,7 @@ func (g *Genesis) Validate() error {
 	case g.Committee.Epoch != 0:
 		return fmt.Errorf("genesis committee has epoch %d, expected 0", g.Committee.Epoch)
 	case g.Committee.IsDraining():
-		return fmt.Errorf("genesis committee has a drain timeout of %s, expected none", g.Committee.DrainTimeout)
+		return fmt.Errorf("genesis committee has a drain timeout of %s, expected none", g.Committee.GetDrainTimeout())
 	case g.LaunchDeadline < g.Timestamp:
 		return fmt.Errorf("launch deadline %s is before the genesis time %s", g.LaunchDeadline.Time(), g.Timestamp.Time())
 	case len(g.ManifestRoots) != g.PartitionCount:

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"os"
 	"slices"
 	"testing"
 	"time"
@@ -119,8 +118,7 @@ func (s *simulation) damageNodes(chosen disaster, images map[*node]machineImage)
 	}
 }
 
-func runDisaster(seed uint64, protocolVersion uint32, chosen disaster, splitsValidators bool, trace io.Writer) (*simulation, error) {
-	drawn := drawScenario(seed, protocolVersion)
+func runDisaster(seed uint64, drawn scenario, chosen disaster, splitsValidators bool, trace io.Writer) (*simulation, error) {
 	drawn.partitionCount, drawn.hasArchive, drawn.splitsValidators = len(chosen.damages), true, splitsValidators
 	s := newSimulation(seed, drawn, trace)
 	if err := s.createNetwork(); err != nil {
@@ -186,11 +184,11 @@ func TestSilentUnevenRollbacksCannotChangeTheSupplyOfVersion4(t *testing.T) {
 }
 
 func runDisasters(t *testing.T, disasters map[string]disaster, protocolVersion uint32) {
+	runDrawnDisasters(t, disasters, func(seed uint64) scenario { return drawScenario(seed, protocolVersion) })
+}
+
+func runDrawnDisasters(t *testing.T, disasters map[string]disaster, draw func(seed uint64) scenario) {
 	t.Parallel()
-	var trace io.Writer
-	if *shouldTrace {
-		trace = os.Stdout
-	}
 	for name, chosen := range disasters {
 		for _, nodeCount := range []int{1, 2} {
 			if nodeCount == 1 && chosen.damages[0] != chosen.damages[1] {
@@ -199,7 +197,7 @@ func runDisasters(t *testing.T, disasters map[string]disaster, protocolVersion u
 			t.Run(fmt.Sprintf("%s/%d nodes per validator", name, nodeCount), func(t *testing.T) {
 				t.Parallel()
 				for seed := *firstSeed; seed < *firstSeed+max(*seedCount/12, 1); seed++ {
-					if _, err := runDisaster(seed, protocolVersion, chosen, nodeCount > 1, trace); err != nil {
+					if _, err := runDisaster(seed, draw(seed), chosen, nodeCount > 1, getTrace()); err != nil {
 						t.Errorf("seed %d: %v", seed, err)
 					}
 				}

@@ -80,6 +80,9 @@ func (s *simulation) resumeNetwork(statement *protocol.ResumeStatement) {
 	hasResumed := func(status *replica.Status) bool {
 		return isReady(status) && status.Applied.Header.Timestamp >= statement.NotBefore
 	}
+	upgradeTime := s.scenario.upgradeTime
+	s.scenario.upgradeTime, s.proposedEpoch = 0, nil // The statement can undo epochs.
+	defer s.restartUpgrade(upgradeTime)
 	s.waitUntil("resume", func() bool {
 		for _, n := range s.listNodes((*node).isRunning) {
 			n.process.applyStatements()

@@ -61,7 +61,8 @@ type simulation struct {
 	conditions networkConditions
 	cutLinks   map[link]int
 	operations []*protocol.Operation
-	isHealed   bool
+	// isInjectingFaults is set if the faults of the scenario are drawn until isHealed.
+	isInjectingFaults, isHealed bool
 	// hasLostBatches reports a disaster beyond the fault model.
 	hasLostBatches bool
 	shadows        map[protocol.PartitionID]*shadowPartition
@@ -131,6 +132,7 @@ func (s *simulation) runScenario() (report Report, err error) {
 		s.repeatUntilHealed(4*maxOperationGap, s.exerciseVersions)
 	}
 	if len(s.scenario.faults) > 0 {
+		s.isInjectingFaults = true
 		s.repeatUntilHealed(s.scenario.maxFaultGap, s.injectRandomFault)
 	}
 	loadEnd := s.getElapsed() + s.scenario.loadDuration

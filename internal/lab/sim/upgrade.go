@@ -23,7 +23,7 @@ func (s *simulation) startDrainIfDue() {
 		return
 	}
 	record := *s.getLatestEpoch()
-	record.Epoch, record.DrainTimeout = record.Epoch+1, drawElement(s.random, time.Second, 3*time.Second, 20*time.Second)
+	record.Epoch, record.DrainSeconds = record.Epoch+1, drawElement[uint32](s.random, 1, 3, 20)
 	s.proposeEpoch(record)
 }
 
@@ -40,12 +40,27 @@ func (s *simulation) followDrain() {
 	}
 }
 
+// restartUpgrade continues an upgrade from the epochs that a resume statement has kept.
+func (s *simulation) restartUpgrade(upgradeTime time.Duration) {
+	if upgradeTime == 0 {
+		return
+	}
+	s.scenario.upgradeTime, s.epochs = upgradeTime, s.epochs[:1]
+	admin := s.findNode(s.genesis.Committee.Members[0].Key, s.network.PartitionOf(protocol.AdminChain))
+	for _, change := range admin.process.verifier.ListEpochChanges(0) {
+		s.epochs = append(s.epochs, &change.Block.FindCommitteeChange().Record)
+	}
+	if latest := s.getLatestEpoch(); latest.IsDraining() {
+		s.proposedEpoch = latest
+	}
+}
+
 // observeConversion injects faults while the nodes of a partition convert, which is too short for the random ones.
 func (s *simulation) observeConversion(header *protocol.Header) {
 	s.recordEvent(eventConversion, "partition", header.Partition, "height", header.Height)
 	for range min(len(s.scenario.faults), 2) {
 		s.scheduler.Schedule(s.drawDuration(8*s.scenario.maxDiskDelay), func() {
-			if !s.isHealed {
+			if !s.isHealed && s.isInjectingFaults {
 				s.injectRandomFault()
 			}
 		})

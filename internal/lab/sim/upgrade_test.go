@@ -43,3 +43,12 @@ func TestUpgradeToVersion4UnderFaults(t *testing.T) {
 		})
 	}
 }
+
+// The backups are taken after about 4 s, and the disaster follows 3 to 5 s later.
+func TestDisastersAroundTheUpgradeConserveTheSupply(t *testing.T) {
+	runDrawnDisasters(t, disasters, func(seed uint64) scenario {
+		drawn := drawScenario(seed, protocol.Version3)
+		drawn.upgradeTime = 2*time.Second + time.Duration(seed*2_371%6_000)*time.Millisecond
+		return drawn
+	})
+}

@@ -176,7 +176,7 @@ func TestEpochExtensionNeedsVersion4(t *testing.T) {
 	current, change := protocoltest.NewCommittee(4, 1).ProposeSuccessor()
 	previous := current.Genesis.Committee
 	change.Record.ProtocolVersion = protocol.Version4
-	previous.DrainTimeout = protocol.DefaultDrainTimeout
+	previous.DrainSeconds = 30
 	require.NoError(t, previous.CheckSuccessor(&change.Record), "a drain of version 3 can start version 4")
 
 	change.Record.EpochExtension = protocol.EpochExtension{PartitionCount: 1, ControllerKey: protocoltest.DeriveKey(1), RecoveryDelay: time.Hour}
