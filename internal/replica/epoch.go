@@ -131,9 +131,9 @@ func (r *Replica) handleEpochResponse(from protocol.PublicKey, response *epochRe
 }
 
 func (r *Replica) checkProtocolVersion(epoch protocol.Epoch) error {
-	if record, known := r.config.Verifier.FindEpoch(epoch); known && record.ProtocolVersion > protocol.Version4 {
+	if record, known := r.config.Verifier.FindEpoch(epoch); known && record.ProtocolVersion > protocol.Version {
 		return fmt.Errorf("epoch %d activates protocol version %d, but this build supports only %d: upgrade cairn and restart",
-			epoch, record.ProtocolVersion, protocol.Version4)
+			epoch, record.ProtocolVersion, protocol.Version)
 	}
 	return nil
 }

@@ -61,6 +61,8 @@ func TestVersion2NetworkUpgradesOneNodeAtATime(t *testing.T) {
 	require.NoError(t, err)
 	killLoad = n.startLoad(executable)
 	n.WaitUntilReady(wiped)
+	n.convertToVersion4()
+	n.waitForSettlement()
 	killLoad()
 	n.WaitUntilDrained(n.ListNodes())
 

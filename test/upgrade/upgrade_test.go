@@ -176,6 +176,9 @@ func TestReleasedNetworkUpgradesWithAllItsData(t *testing.T) {
 	n.waitForSettlement()
 	runCurrent(t, "snapshot", "import", snapshotFile, "--config", imported[0].GetPath(testnet.ConfigFile))
 	n.applyAction(n.Start, imported)
+	require.NoError(t, n.changeProtocolVersion(protocol.Version3))
+	n.convertToVersion4()
+	n.waitForSettlement()
 	killLoad()
 	n.WaitUntilDrained(n.ListNodes())
 

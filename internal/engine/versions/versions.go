@@ -61,7 +61,7 @@ type implementation struct {
 	importState func(*protocol.Network, *storage.PartitionStore, *protocol.Certificate, func() ([]byte, error)) (engine.ImportedState, error)
 }
 
-// implementations is in ascending order. A replica stops before an epoch above protocol.Version4.
+// implementations is in ascending order. A replica stops before an epoch above protocol.Version.
 var implementations = []implementation{
 	{
 		firstVersion: protocol.Version1, decodeBatch: v3.DecodeBatch,

@@ -31,7 +31,7 @@ func (s *Server) GetNodeStatus() *cairnv1.NodeStatus {
 	status := &cairnv1.NodeStatus{
 		Node: apiconv.DescribeNode(s.config.Self), NetworkId: s.network.ID.String(), Version: s.config.Version,
 		TimeMs: now.UnixMilli(), StartTimeMs: s.startedAt.UnixMilli(), Ready: len(s.partitions) > 0,
-		MaxProtocolVersion: s.config.Verifier.GetTrustRoot().GetMaxVersion(),
+		MaxProtocolVersion: protocol.Version,
 	}
 	for _, id := range slices.Sorted(maps.Keys(s.partitions)) {
 		described := describeReplica(s.partitions[id].replica.Status(), now)

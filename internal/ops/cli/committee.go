@@ -82,6 +82,8 @@ func newCommitteeProposeCommand() *cobra.Command {
 	flags.StringArrayVar(&change.RemoveMembers, "remove", nil, "remove the member with this `name`")
 	keyFlags := addGovernanceFlags(command, &change.GovernanceThreshold, &change.RecoveryDelay)
 	flags.Uint32Var(&change.ProtocolVersion, "protocol-version", 0, "activate this protocol `version`")
+	flags.DurationVar(&change.DrainTimeout, "drain-timeout", 0,
+		fmt.Sprintf("longest pause of payments before the change to protocol version 4 is cancelled (default %s)", governance.DefaultDrainTimeout))
 	flags.DurationVar(&change.LeaderTerm, "leader-term", 0, "time for which one member leads a partition")
 	validity := flags.Duration("valid-for", defaultProposalValidity, "time within which the change must be submitted, from protocol version 3")
 	outputPath := addProposalOutputFlag(command)
@@ -122,7 +124,8 @@ func newCommitteeSubmitCommand() *cobra.Command {
 		Use:   "submit PROPOSAL...",
 		Short: "Submit a signed proposal and wait until every partition has switched",
 		Long: "Submit a signed proposal, given as one file or as separately signed copies.\n" +
-			"Once the command succeeds, removed members may be stopped. Repeating it is safe.",
+			"Once the command succeeds, removed members may be stopped. Repeating it is safe.\n" +
+			"The change to protocol version 4 pauses payments for some seconds. The validators finish or cancel it without this command.",
 		Args: cobra.MinimumNArgs(1),
 	}
 	skipChecks := command.Flags().Bool("force", false, "submit although a new member is not ready, fault tolerance decreases or the network could halt")
@@ -136,9 +139,12 @@ func newCommitteeSubmitCommand() *cobra.Command {
 			return err
 		}
 		if !*skipChecks {
-			if err := checkSuccessor(ctx, network, proposal.Committee, *allowReduction); err != nil {
+			if err := checkSuccessor(ctx, network, proposal, *allowReduction); err != nil {
 				return fmt.Errorf("%w; nothing was submitted", err)
 			}
+		}
+		if proposal.Committee.IsDraining() {
+			return submitUpgrade(ctx, network, proposal)
 		}
 		if err := governance.SubmitChange(ctx, network.Client, proposal); err != nil {
 			return err
@@ -149,10 +155,11 @@ func newCommitteeSubmitCommand() *cobra.Command {
 	})
 }
 
-// checkSuccessor returns every objection to next, so that --force overrides none that the user has not seen.
-func checkSuccessor(ctx context.Context, network *connection, next *protocol.EpochRecord, allowReduction bool) error {
+// checkSuccessor returns every objection to proposal, so that --force overrides none that the user has not seen.
+func checkSuccessor(ctx context.Context, network *connection, proposal *governance.Proposal, allowReduction bool) error {
 	current, err := governance.SyncCommittee(ctx, network.Client)
-	if err != nil {
+	next := proposal.Committee
+	if err != nil || next.IsDraining() && proposal.HasStarted(current) {
 		return err
 	}
 	var objections []error

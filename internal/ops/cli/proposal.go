@@ -106,4 +106,7 @@ func printEpochRecord(output io.Writer, record *protocol.EpochRecord) {
 		fmt.Fprintf(output, "controller key\t%s\nrecovery delay\t%s\n", record.ControllerKey, record.GetRecoveryDelay())
 	}
 	fmt.Fprintf(output, "leader term\t%s\n", record.GetLeaderTerm())
+	if record.IsDraining() {
+		fmt.Fprintf(output, "drain\tfor protocol version %d, cancelled after %s\n", protocol.Version4, record.GetDrainTimeout())
+	}
 }

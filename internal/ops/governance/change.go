@@ -11,6 +11,9 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
+// DefaultDrainTimeout is half of the default lifetime of an operation, so that those which wait for a drain do not expire.
+const DefaultDrainTimeout = 30 * time.Second
+
 // Change lists the differences between an epoch record and the next. A zero field changes nothing.
 type Change struct {
 	AddMembers []protocol.Member
@@ -27,11 +30,13 @@ type Change struct {
 	// ControllerKey, unless it is nil, replaces the controller. A zero key removes it.
 	ControllerKey *protocol.PublicKey
 	RecoveryDelay time.Duration
+	// DrainTimeout replaces DefaultDrainTimeout in a change to protocol version 4.
+	DrainTimeout time.Duration
 	// NotAfter is the proposal's deadline, or 0 for none.
 	NotAfter protocol.Timestamp
 }
 
-// ApplyTo returns the record of the epoch that follows current.
+// ApplyTo returns the record of the epoch that follows current. For a change to protocol version 4, that is the draining epoch.
 func (c *Change) ApplyTo(current *protocol.EpochRecord) (*protocol.EpochRecord, error) {
 	next := &protocol.EpochRecord{
 		Epoch:               current.Epoch + 1,
@@ -44,6 +49,9 @@ func (c *Change) ApplyTo(current *protocol.EpochRecord) (*protocol.EpochRecord, 
 	}
 	next.ControllerKey = *cmp.Or(c.ControllerKey, &current.ControllerKey)
 	next.RecoveryDelay = cmp.Or(c.RecoveryDelay, current.RecoveryDelay)
+	if err := c.scheduleDrain(current, next); err != nil {
+		return nil, err
+	}
 	if len(c.GovernanceKeys) > 0 {
 		next.GovernanceKeys = c.GovernanceKeys
 	}
@@ -71,6 +79,23 @@ func (c *Change) ApplyTo(current *protocol.EpochRecord) (*protocol.EpochRecord, 
 		return nil, errors.New("the proposal changes nothing")
 	}
 	return next, nil
+}
+
+func (c *Change) scheduleDrain(current, next *protocol.EpochRecord) error {
+	switch isUpgrade := current.IsConvertedBy(next); {
+	case !isUpgrade && c.DrainTimeout != 0:
+		return fmt.Errorf("a drain timeout applies only to the change from protocol version %d to %d", protocol.Version3, protocol.Version4)
+	case !isUpgrade:
+	case current.ProtocolVersion != protocol.Version3:
+		return fmt.Errorf("the network runs protocol version %d: activate version %d first", current.ProtocolVersion, protocol.Version3)
+	case !next.ControllerKey.IsZero() || next.RecoveryDelay != 0:
+		return fmt.Errorf("a controller key or a recovery delay needs protocol version %d: propose it after the upgrade", protocol.Version4)
+	case c.DrainTimeout < 0 || c.DrainTimeout > protocol.MaxDrainTimeout || c.DrainTimeout%time.Second != 0:
+		return fmt.Errorf("drain timeout is %s, expected whole seconds up to %s", c.DrainTimeout, protocol.MaxDrainTimeout)
+	default:
+		next.ProtocolVersion, next.DrainSeconds = protocol.Version3, uint32(cmp.Or(c.DrainTimeout, DefaultDrainTimeout)/time.Second)
+	}
+	return nil
 }
 
 // FindMember returns the member of record that has the given name.
@@ -110,6 +135,9 @@ func ListDifferences(current, next *protocol.EpochRecord) (lines []string) {
 	addLine(current.GetRecoveryDelay() != next.GetRecoveryDelay(),
 		"change the recovery delay from %s to %s", current.GetRecoveryDelay(), next.GetRecoveryDelay())
 	addLine(current.ProtocolVersion != next.ProtocolVersion, "activate protocol version %d", next.ProtocolVersion)
+	addLine(next.IsDraining(), "pause operations until every message is delivered, and then activate protocol version %d; "+
+		"cancel that after %s", protocol.Version4, next.GetDrainTimeout())
+	addLine(current.IsDraining() && !next.IsDraining() && !current.IsConvertedBy(next), "cancel the drain")
 	addLine(current.GetLeaderTerm() != next.GetLeaderTerm(), "change the leader term from %s to %s", current.GetLeaderTerm(), next.GetLeaderTerm())
 	return lines
 }

@@ -90,3 +90,32 @@ func FuzzReadProposal(f *testing.F) {
 		}
 	})
 }
+
+func TestChangeToVersion4ProposesADrain(t *testing.T) {
+	current := newRecord()
+	_, err := (&Change{ProtocolVersion: protocol.Version4}).ApplyTo(current)
+	require.ErrorContains(t, err, "activate version 3 first")
+
+	current.ProtocolVersion = protocol.Version3
+	next, err := (&Change{ProtocolVersion: protocol.Version4}).ApplyTo(current)
+	require.NoError(t, err)
+	require.Equal(t, DefaultDrainTimeout, next.GetDrainTimeout())
+	require.Contains(t, ListDifferences(current, next)[0], "activate protocol version 4; cancel that after 30s")
+	proposal := &Proposal{Committee: next}
+	require.False(t, proposal.HasStarted(current))
+	require.True(t, proposal.HasStarted(next) && proposal.HasStarted(next.DeriveUpgrade()) && proposal.HasStarted(next.DeriveCancellation()))
+
+	cancellation, err := (&Change{}).ApplyTo(next)
+	require.NoError(t, err)
+	require.Equal(t, []string{"cancel the drain"}, ListDifferences(next, cancellation))
+
+	for expected, change := range map[string]Change{
+		"expected whole seconds":       {ProtocolVersion: protocol.Version4, DrainTimeout: 1500 * time.Millisecond},
+		"drain timeout is -1s":         {ProtocolVersion: protocol.Version4, DrainTimeout: -time.Second},
+		"applies only to the change":   {LeaderTerm: time.Second, DrainTimeout: time.Second},
+		"propose it after the upgrade": {ProtocolVersion: protocol.Version4, ControllerKey: new(protocoltest.DeriveKey(3))},
+	} {
+		_, err := change.ApplyTo(current)
+		require.ErrorContains(t, err, expected)
+	}
+}

@@ -20,14 +20,17 @@ const (
 // CheckSuccessor returns an error if starting the epoch of next could halt the
 // network or cost it a voter. A change cannot be undone without a quorum of next.
 func CheckSuccessor(ctx context.Context, network *client.Client, next *protocol.EpochRecord) error {
-	if maxVersion := network.LatestEpoch().GetMaxVersion(); next.ProtocolVersion > maxVersion {
+	if next.ProtocolVersion > protocol.Version {
 		return fmt.Errorf("protocol version %d is above %d, the highest to which this build can change this network: "+
 			"upgrade every node and this tool first, to a release whose changelog has that change",
-			next.ProtocolVersion, maxVersion)
+			next.ProtocolVersion, protocol.Version)
 	}
 	survey, err := netstatus.CollectSurvey(ctx, network, statusTimeout)
 	if err != nil {
 		return err
+	}
+	if next.IsDraining() {
+		return survey.CheckDrain(next)
 	}
 	return survey.CheckSuccessor(next)
 }
@@ -47,7 +50,7 @@ func SubmitChange(ctx context.Context, network *client.Client, proposal *Proposa
 	if err != nil {
 		return err
 	}
-	if current.ComputeDigest(proposal.Network) != proposal.ComputeDigest() {
+	if !proposal.HasStarted(current) {
 		if err := submitOperation(ctx, network, current, proposal); err != nil {
 			return err
 		}
