@@ -72,7 +72,7 @@ func TestUpgradeNeedsDrainedIntervalsThatOverlap(t *testing.T) {
 
 func TestCancellationNeedsTheTimeoutOrSignatures(t *testing.T) {
 	committee := newDrainingCommittee()
-	verifier, timeout := committee.NewVerifier(t), protocol.Timestamp(drainSeconds * 1000)
+	verifier, timeout := committee.NewVerifier(t), protocol.Timestamp(drainSeconds*1000)
 	early := &protocol.CommitteeChange{
 		Record:    *committee.Record.DeriveCancellation(),
 		Readiness: certifyReadiness(committee, drainedInterval{0, timeout - 1}, drainedInterval{0, timeout - 1}),

@@ -41,7 +41,7 @@ const (
 	CauseNoIntactLog Cause = "no_intact_log"
 	// CauseRecordReplaced means that a certificate contradicts the node's progress record.
 	CauseRecordReplaced Cause = "record_replaced"
-	// CauseRecordedBatchLost means that a progress record or a history store names a batch that no node has.
+	// CauseRecordedBatchLost means that a progress record, a history store or a committee change names a batch that no node has.
 	CauseRecordedBatchLost Cause = "recorded_batch_lost"
 	// CauseNoCurrentRecord means that nothing shows that the few intact members were the last to stop.
 	CauseNoCurrentRecord Cause = "no_current_record"

@@ -99,7 +99,7 @@ func (f *fence) checkEpochReached(summary *answerSummary) error {
 	if len(summary.missing) > 0 || summary.anyPassed || highest.NextEpoch()+1 >= latest {
 		return nil
 	}
-	f.cause = recovery.CauseInconsistentCommittee
+	f.cause = recovery.CauseRecordedBatchLost
 	return oldStateError(fmt.Sprintf(`partition %d: the state is old: it has certified a batch in epoch %d, but the last known batch is %s, of epoch %d: `+
 		`bring back a later disk, or give up any later batch with "cairn resume"`, highest.Partition, latest-1, protocol.NewKnownBatch(highest), highest.Epoch))
 }
