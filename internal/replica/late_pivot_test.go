@@ -8,6 +8,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/engine"
+	v3 "github.com/corvane-pay/cairn/internal/engine/v3"
+	"github.com/corvane-pay/cairn/internal/engine/versions"
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/ledger/genesis"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
@@ -58,15 +62,24 @@ func launchBusyCluster(t *testing.T) *busyCluster {
 // recordStates returns a map that receives the state of every chain after each batch that n applies while it serves.
 func (n *testNode) recordStates() map[protocol.BatchHeight][]chainDigest {
 	states := map[protocol.BatchHeight][]chainDigest{}
-	n.subscribeDecoded(func(batch *protocol.CertifiedBatch) {
+	n.Subscribe(func(batch *engine.Batch) {
 		height := batch.Certificate.Header.Height
 		for _, account := range n.cluster.accounts {
-			state, err := n.getLedger().ReadChain(account.ID)
-			require.NoError(n.cluster.t, err)
-			states[height] = append(states[height], chainDigest{state.ComputeStateHash(), state.BlockHash(), state.OutboxCount()})
+			state := n.readChain(account.ID)
+			digest := chainDigest{stateHash: state.ComputeStateHash(), blockHash: state.BlockHash()}
+			if !batch.Certificate.Header.HasVersion(protocol.Version4) {
+				digest.outboxCount = n.readVersion3Chain(account.ID).OutboxCount()
+			}
+			states[height] = append(states[height], digest)
 		}
 	})
 	return states
+}
+
+func (n *testNode) readVersion3Chain(id protocol.ChainID) *chain.Chain {
+	state, err := n.getLedger().ReadChain(id)
+	require.NoError(n.cluster.t, err)
+	return state
 }
 
 // requireStatesOfArchive follows joiner, which has just started, for two checkpoint intervals after it is ready.
@@ -83,14 +96,14 @@ func (c *busyCluster) requireStatesOfArchive(joiner *testNode) {
 	}
 	require.Zero(c.t, joiner.traffic.DeclinedOperations)
 	for _, account := range c.accounts {
-		state, err := joiner.getLedger().ReadChain(account.ID)
-		require.NoError(c.t, err)
-		require.NoError(c.t, state.VerifyPages())
+		require.NoError(c.t, joiner.readChain(account.ID).IterateRecords(nil, func(_, _ []byte) bool { return true }))
+		if _, isVersion3 := joiner.ledger.(*v3.Executor); isVersion3 {
+			require.NoError(c.t, joiner.readVersion3Chain(account.ID).VerifyPages())
+		}
 	}
 }
 
 func TestStatesAfterALatePivotEqualTheArchivesAtEveryHeight(t *testing.T) {
-	skipUnlessVersion(t, protocol.Version3)
 	c := launchBusyCluster(t)
 	joiner := c.nodes[3]
 	restartWithEmptyDisks([]*testNode{joiner})
@@ -100,11 +113,10 @@ func TestStatesAfterALatePivotEqualTheArchivesAtEveryHeight(t *testing.T) {
 
 // statesync crashes a download after each event. This covers the log, the ledger and the fence as well.
 func TestStatesEqualTheArchivesAfterACrashInEachStageOfALatePivot(t *testing.T) {
-	skipUnlessVersion(t, protocol.Version3)
 	for stage, isReached := range map[string]func(*testNode) bool{
 		"first manifest stored": func(n *testNode) bool { return n.Replica.engine.Progress().TotalBytes > 0 },
 		"half of the first pass": func(n *testNode) bool {
-			return n.startup.pivot == nil && n.Replica.engine.Progress().DownloadedBytes > 512<<10
+			return !n.Replica.engine.Progress().UsedLatePivot && n.Replica.engine.Progress().DownloadedBytes > 512<<10
 		},
 		"between the passes": func(n *testNode) bool {
 			return n.Replica.engine.Progress().TotalBytes > 0 && n.Replica.engine.IsAwaitingSlot()
@@ -114,7 +126,7 @@ func TestStatesEqualTheArchivesAfterACrashInEachStageOfALatePivot(t *testing.T) 
 			return n.Replica.engine.Progress().UsedLatePivot && n.log.NextHeight() > n.startup.pivot.Header.Height
 		},
 		"savepoint committed": func(n *testNode) bool {
-			return n.Replica.engine.Progress().UsedLatePivot && len(n.config.Store.ListSavepoints()) > 0
+			return n.Replica.engine.Progress().UsedLatePivot && len(versions.ListSavepoints(n.config.Store)) > 0
 		},
 		"ledger opened":  func(n *testNode) bool { return n.Replica.engine.Progress().UsedLatePivot && n.ledger != nil },
 		"pivot replayed": func(n *testNode) bool { return n.Replica.engine.Progress().UsedLatePivot && n.follower.applied != nil },

@@ -7,7 +7,7 @@ import (
 )
 
 // Prefetch lets a Transfer of an empty partition store only the records of its pivot, which rarely change. The partitions
-// of a node then choose their final pivots when all have done so, and none follows the network during that download.
+// of a node then choose their final pivots when all have done so, and none executes or votes during that download.
 // See docs/internals/rejoin.md#records-first.
 //
 // The transfer must stop, and then call Skip, Finish, or Attempt.Finish with an error.

@@ -38,7 +38,7 @@ type Attempt struct {
 	Announce func(proceed func())
 	// Finish reports that the pivot is the store's savepoint, or an error. ErrNoSource starts another search.
 	Finish func(error)
-	// Prefetch, if set, offers the transfer to store only the records, without Announce.
+	// Prefetch, if set, offers the transfer to store only the records.
 	Prefetch *Prefetch
 }
 

@@ -45,20 +45,27 @@ const (
 func (s *Service) startPrefetch(attempt *statesync.Attempt) statesync.Transfer {
 	p := &prefetch{pages: newPageFetcher(&s.config, nil), incomplete: map[protocol.ChainID]bool{}}
 	p.transfer = s.newTransfer(p, attempt)
-	// The pages of an earlier attempt may belong to no root, and only a restore deletes those.
-	isEmpty := false
-	s.config.Loop.Offload(func() {
-		keys, err := s.config.Store.Pages.ListKeys()
+	// The replica fetches the batches that follow the pivot meanwhile, which a later pivot needs too.
+	p.announcePivot(p.checkStore)
+	return p
+}
+
+// checkStore skips the prefetch if an earlier attempt has left pages. They may belong to no root, and only a restore deletes those.
+func (p *prefetch) checkStore() {
+	isEmpty, config := false, &p.service.config
+	config.Loop.Offload(func() {
+		keys, err := config.Store.Pages.ListKeys()
 		isEmpty = err == nil && len(keys) == 0
 	}, func() {
-		if isEmpty {
+		switch {
+		case !p.download.isRunning:
+		case isEmpty:
 			p.download.addUnits([]*unit{newUnit(item{kind: itemHeader, estimatedBytes: headerBytes})})
-		} else if p.download.isRunning {
+		default:
 			p.Stop()
-			attempt.Prefetch.Skip()
+			p.attempt.Prefetch.Skip()
 		}
 	})
-	return p
 }
 
 func (p *prefetch) finishUnits(err error) {

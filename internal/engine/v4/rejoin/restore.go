@@ -51,11 +51,7 @@ func (s *Service) startRestore(attempt *statesync.Attempt) statesync.Transfer {
 	d := r.download
 	d.swarm = &swarm{download: d, pivot: r.getPivot().ComputeHash(), servers: map[unitID][]*source{}}
 	d.swarm.announceUnits(s.config.Loop.Now())
-	s.config.Loop.Post(func() {
-		if d.isRunning {
-			attempt.Announce(func() { r.runStep(r.prepareStore, d.addUnits) })
-		}
-	})
+	r.announcePivot(func() { r.runStep(r.prepareStore, d.addUnits) })
 	return r
 }
 

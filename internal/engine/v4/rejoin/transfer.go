@@ -28,6 +28,14 @@ func (s *Service) newTransfer(content job, attempt *statesync.Attempt) transfer 
 	return transfer{s, attempt, d}
 }
 
+func (t *transfer) announcePivot(proceed func()) {
+	t.service.config.Loop.Post(func() {
+		if t.download.isRunning {
+			t.attempt.Announce(proceed)
+		}
+	})
+}
+
 func (t *transfer) getPivot() *protocol.Header { return &t.attempt.Pivot.Header }
 
 // ListSources implements statesync.Transfer.
