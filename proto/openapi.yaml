@@ -2147,8 +2147,8 @@ components:
             $ref: '#/components/schemas/cairn.v1.ProvenChain'
           title: chains
           description: |-
-            In the order of the request. With proofs, the list ends early after 2 MiB or
-             50 ms, but not before the first chain.
+            In the order of the request. The list ends early after 2 MiB of proofs and holds or,
+             with proofs, after 50 ms, but not before the first chain.
       title: GetChainsResponse
       additionalProperties: false
     cairn.v1.GetChannelsRequest:

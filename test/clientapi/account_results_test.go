@@ -3,12 +3,14 @@ package clientapi
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
@@ -179,4 +181,49 @@ func TestOneNodeCannotFalsifyARepeatOrAPayout(t *testing.T) {
 		require.Len(t, result.Payout, 1, name)
 		require.EqualValues(t, 4, result.Payout[0].Amount, name)
 	}
+}
+
+func TestLargeHoldsEndAPageOfChains(t *testing.T) {
+	const payerCount, holdCount = 4, 200
+	n := startNetwork(t, useOnePartition)
+	legs := slices.Repeat([]client.Leg{{Recipient: 9, Amount: 1, Reference: make([]byte, protocol.MaxReferenceBytes)}}, protocol.MaxHoldLegs)
+	var payers []uint64
+	var submissions errgroup.Group
+	for payer := client.ChainID(10); payer < 10+payerCount; payer++ {
+		quota := client.NewSetQuota(payer, client.Quota{HoldBytes: protocol.MaxHoldBytes})
+		n.client.SignOperation(quota, n.keyring.RegistrarKey.NewSigner())
+		_, err := n.client.Submit(n.ctx, quota, client.SubmitOptions{})
+		require.NoError(t, err)
+		for range holdCount {
+			hold := n.signOperation(client.NewHold(payer, n.keyring.RegistrarKey.NewSigner().PublicKey(), time.Now().Add(time.Hour), legs...))
+			submissions.Go(func() error {
+				_, err := n.client.Submit(n.ctx, hold, client.SubmitOptions{})
+				return err
+			})
+		}
+		require.NoError(t, submissions.Wait())
+		payers = append(payers, uint64(payer))
+	}
+
+	pageCount, heldTotal, listed := 0, uint64(0), map[uint64]int{}
+	require.NoError(t, n.client.ListChains(n.ctx, 0, client.ReadOptions{}, func(page *cairnv1.ListChainsResponse) error {
+		pageCount++
+		for _, chain := range page.Chains {
+			heldTotal += chain.Held
+			listed[chain.Id]++
+		}
+		return nil
+	}))
+	require.Equal(t, 2, pageCount)
+	require.EqualValues(t, payerCount*holdCount*len(legs), heldTotal)
+	for id := range uint64(chainCount) {
+		require.Equal(t, 1, listed[id], "chain %d", id)
+	}
+	height, err := n.client.GetBatchHeight(n.ctx, 0, client.ReadOptions{})
+	require.NoError(t, err)
+	request := &cairnv1.GetChainsRequest{Chains: payers, Options: &cairnv1.ReadOptions{MinBatchHeight: uint64(height)}}
+	n.waitUntil(func() bool {
+		page, err := n.connectNode(n.ListNodes()[0]).GetChains(n.ctx, request)
+		return err == nil && len(page.Chains) == payerCount-1
+	})
 }

@@ -50,7 +50,7 @@ func (p *partition) getChains(ctx context.Context, request *cairnv1.GetChainsReq
 		return nil, err
 	}
 	response, prover := &cairnv1.GetChainsResponse{Position: position}, &blockProver{partition: p}
-	proofBytes, start, slot := 0, time.Now(), lazyReadSlot{}
+	byteCount, start, slot := 0, time.Now(), lazyReadSlot{}
 	defer slot.releaseSlot()
 	for index := range ids {
 		view, err := handles.Load(index)
@@ -64,7 +64,8 @@ func (p *partition) getChains(ctx context.Context, request *cairnv1.GetChainsReq
 			}
 		}
 		response.Chains = append(response.Chains, proven)
-		if proofBytes += proto.Size(proven.Proof); proofBytes >= maxPageBytes || proofBytes > 0 && time.Since(start) > pageTimeout+slot.waitTime {
+		byteCount += proto.Size(proven.Proof) + measureHolds(proven.Chain)
+		if byteCount >= maxPageBytes || proven.Proof != nil && time.Since(start) > pageTimeout+slot.waitTime {
 			break
 		}
 	}
@@ -82,6 +83,14 @@ func describeChain(view engine.ChainView) *cairnv1.Chain {
 		described.CheckpointHeight = uint64(view.Checkpoint.Height())
 	}
 	return described
+}
+
+// measureHolds returns the encoded size of the only field of chain that can be large.
+func measureHolds(chain *cairnv1.Chain) (size int) {
+	for _, hold := range chain.Holds {
+		size += proto.Size(hold)
+	}
+	return size
 }
 
 // proveChainState acquires slot if it reads the log, and charges the response before it encodes a block.
@@ -138,12 +147,18 @@ func (p *partition) listChains(ctx context.Context, request *cairnv1.ListChainsR
 		return nil, err
 	}
 	response := &cairnv1.ListChainsResponse{Position: position, NextChain: listed.next}
+	byteCount := 0
 	for index := range listed.count {
 		view, err := listed.handles.Load(index)
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return nil, err
 		}
+		if byteCount >= maxPageBytes {
+			response.NextChain = new(uint64(view.Chain.ID()))
+			break
+		}
 		response.Chains = append(response.Chains, describeChain(view))
+		byteCount += measureHolds(response.Chains[index])
 	}
 	return response, nil
 }

@@ -489,8 +489,8 @@ func (x *GetChainsRequest) GetOptions() *ReadOptions {
 type GetChainsResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Position *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
-	// In the order of the request. With proofs, the list ends early after 2 MiB or
-	// 50 ms, but not before the first chain.
+	// In the order of the request. The list ends early after 2 MiB of proofs and holds or,
+	// with proofs, after 50 ms, but not before the first chain.
 	Chains        []*ProvenChain `protobuf:"bytes,2,rep,name=chains,proto3" json:"chains,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
