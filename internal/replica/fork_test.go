@@ -14,7 +14,6 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
-	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 	"github.com/corvane-pay/cairn/internal/replica/catchup"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
 	"github.com/corvane-pay/cairn/internal/storage"
@@ -23,14 +22,7 @@ import (
 // receiveForgedBatch answers a fetch of n with an empty batch that the committee of epoch 0 has certified.
 func (n *testNode) receiveForgedBatch(header protocol.Header) {
 	c := n.cluster
-	batch := c.committee.CertifyBatch(header, &protocol.Body{})
-	certificate, body := batch.Certificate, batch.Summary.Encoded
-	if header.HasVersion(protocol.Version4) {
-		var empty v4.Batch
-		empty.Encode(nil)
-		header.BodyHash, header.BlocksRoot, header.PaymentsRoot = empty.BodyHash, empty.BlocksRoot, certificate.Header.PaymentsRoot
-		certificate, body = c.committee.CertifyHeader(header, protocol.PhaseCommit), empty.Encoded
-	}
+	certificate, body := c.committee.CertifyEmptyBatch(header)
 	response := &catchup.Response{From: header.Height, Batches: []catchup.Batch{{Certificate: codec.Encode(certificate), Body: body}}}
 	n.fetcher.StartRequest(header.Height, true, c.Now())
 	n.HandleMessage(n.fetcher.Source(), peer.LaneBatches, encodeMessage(kindBatchResponse, response))

@@ -13,8 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	v3 "github.com/corvane-pay/cairn/internal/engine/v3"
-	"github.com/corvane-pay/cairn/internal/ledger"
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
@@ -45,14 +44,10 @@ func executeIdleHistory(t *testing.T, node *Node, id protocol.PartitionID, inter
 	target := &importTarget{log: createEmptyLog(t)}
 	for _, interval := range intervals {
 		timestamp := node.Genesis.Timestamp.Add(time.Duration(interval) * node.Genesis.CheckpointInterval)
-		execution, err := replay.ledger.(*v3.Executor).Ledger.Build(ledger.Input{Timestamp: timestamp, Epoch: node.Verifier.LatestEpoch()})
-		require.NoError(t, err)
-		batch := committee.CertifyBatch(protocol.Header{
-			Partition: id, Height: replay.BatchHeight + 1, Parent: replay.HeaderHash, Timestamp: timestamp,
-			ManifestRoot: execution.ManifestRoot, ReplayFrom: execution.ReplayFrom,
-		}, execution.Body)
-		require.NoError(t, replay.executeBatch(v3.WrapBatch(batch)))
-		require.NoError(t, target.appendBatch(codec.Encode(batch.Certificate), batch.Summary.Encoded))
+		header, body := buildNextBatch(t, replay, engine.BuildInput{Timestamp: timestamp, Epoch: node.Verifier.LatestEpoch()})
+		certificate := committee.CertifyHeader(header, protocol.PhaseCommit)
+		require.NoError(t, replay.executeBatch(&engine.Batch{Certificate: certificate, Body: body}))
+		require.NoError(t, target.appendBatch(codec.Encode(certificate), body.Encoded()))
 		require.NoError(t, target.flushEntries())
 	}
 	return &idleHistory{replay, node, target.log}
@@ -159,9 +154,9 @@ func (h *idleHistory) recertifyInNextEpoch(t *testing.T, first protocol.BatchHei
 			committee, epochStart = next, header.Timestamp
 		}
 		header.EpochStart = epochStart
-		batch := committee.CertifyBatch(*header, &protocol.Body{})
-		require.NoError(t, target.appendBatch(codec.Encode(batch.Certificate), batch.Summary.Encoded))
-		parent = batch.Certificate.Header.ComputeHash()
+		certificate, body := committee.CertifyEmptyBatch(*header)
+		require.NoError(t, target.appendBatch(codec.Encode(certificate), body))
+		parent = certificate.Header.ComputeHash()
 	}
 	require.NoError(t, target.flushEntries())
 	return &idleHistory{h.partitionReplay, node, target.log}

@@ -6,9 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	v3 "github.com/corvane-pay/cairn/internal/engine/v3"
-	"github.com/corvane-pay/cairn/internal/ledger"
-	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/engine"
+	"github.com/corvane-pay/cairn/internal/ledger/v4/stream"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
@@ -16,26 +15,30 @@ import (
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
+// buildNextBatch returns the batch that follows replay, without applying it.
+func buildNextBatch(t *testing.T, replay *partitionReplay, input engine.BuildInput) (protocol.Header, engine.Body) {
+	header := protocol.Header{Parent: replay.parent.ComputeHash()}
+	input.Selection = &stream.Selection{}
+	execution, err := replay.ledger.Build(input, &header)
+	require.NoError(t, err)
+	return header, execution.Body()
+}
+
 // buildFirstBatch executes the first batch of the partition of chain 1, optionally with a transfer that nobody signed.
-func buildFirstBatch(t *testing.T, node *Node, hasUnsignedTransfer bool) (protocol.Header, *protocol.Body) {
+func buildFirstBatch(t *testing.T, node *Node, hasUnsignedTransfer bool) (protocol.Header, engine.Body) {
 	network := node.Verifier.Network()
 	replay, err := node.startReplay(t.Context(), &period{partition: &archivedPartition{id: network.PartitionOf(1)}}, storage.NewStore(storage.NewMemoryEngine(nil), nil))
 	require.NoError(t, err)
-	input := ledger.Input{Timestamp: node.Genesis.Timestamp + 1, Epoch: node.Verifier.LatestEpoch()}
+	input := engine.BuildInput{Timestamp: node.Genesis.Timestamp + 1, Epoch: node.Verifier.LatestEpoch()}
 	if hasUnsignedTransfer {
 		sender, err := replay.ledger.ReadChain(1)
 		require.NoError(t, err)
 		operation := &protocol.Operation{
 			Chain: 1, ID: protocol.NewOperationID(input.Timestamp.Time()), Kind: protocol.OperationTransfer, Legs: []protocol.Leg{{Recipient: 2, Amount: 1}},
 		}
-		input.Operations = []chain.Request{{Operation: operation, Digest: operation.ComputeDigest(network.ID), Key: sender.State().Owner}}
+		input.Operations = []engine.Request{{Operation: operation, Digest: operation.ComputeDigest(network.ID), Key: sender.State().Owner}}
 	}
-	execution, err := replay.ledger.(*v3.Executor).Ledger.Build(input)
-	require.NoError(t, err)
-	return protocol.Header{
-		Partition: replay.Partition, Height: 1, Parent: replay.parent.ComputeHash(), Timestamp: input.Timestamp,
-		ManifestRoot: execution.ManifestRoot, ReplayFrom: execution.ReplayFrom,
-	}, execution.Body
+	return buildNextBatch(t, replay, input)
 }
 
 func TestVerifyArchiveRefusesBatchWithValidChecksums(t *testing.T) {
@@ -59,12 +62,12 @@ func TestVerifyArchiveRefusesBatchWithValidChecksums(t *testing.T) {
 			if test.alter != nil {
 				test.alter(&header, committee)
 			}
-			batch := committee.CertifyBatch(header, body)
+			certificate := committee.CertifyHeader(header, protocol.PhaseCommit)
 			directory, err := storage.OpenDirectory(node.Files, node.Config.DataDirectory, node.getIdentity(), storage.DefaultOptions(), nil, slog.Default())
 			require.NoError(t, err)
 			target, err := openImportTarget(directory, header.Partition)
 			require.NoError(t, err)
-			require.NoError(t, target.appendBatch(codec.Encode(batch.Certificate), batch.Summary.Encoded))
+			require.NoError(t, target.appendBatch(codec.Encode(certificate), body.Encoded()))
 			require.NoError(t, target.flushEntries())
 			require.NoError(t, directory.Close())
 

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	v3 "github.com/corvane-pay/cairn/internal/engine/v3"
+	"github.com/corvane-pay/cairn/internal/engine/versions"
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
 	"github.com/corvane-pay/cairn/internal/ledger/genesis"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -25,7 +26,6 @@ func createGenesisNode(t testing.TB, seed uint64) *Node {
 }
 
 func importGenesis(t testing.TB, spec testnet.Spec) *Node {
-	spec.ProtocolVersion = protocol.Version3 // The fixtures build their batches with its executor.
 	path := t.TempDir()
 	nodes, err := testnet.Generate(path, spec, []testnet.Addresses{{Peer: "127.0.0.1:7001", API: "127.0.0.1:7002", Admin: "127.0.0.1:7003"}})
 	require.NoError(t, err)
@@ -37,7 +37,7 @@ func importGenesis(t testing.TB, spec testnet.Spec) *Node {
 	for _, partition := range node.Partitions {
 		target, err := openImportTarget(directory, partition)
 		require.NoError(t, err)
-		require.NoError(t, genesis.ImportPartition(node.Genesis, partition, genesis.IterateFile(node.Config.AccountsFile), target.store))
+		require.NoError(t, versions.ImportGenesis(node.Genesis, partition, genesis.IterateFile(node.Config.AccountsFile), target.store))
 	}
 	require.NoError(t, directory.Close())
 	return node
@@ -52,6 +52,7 @@ func exportBytes(t testing.TB, node *Node) []byte {
 
 func TestConcurrentExportWritesFramesInOrderAndReportsWriteError(t *testing.T) {
 	spec := testnet.DefaultSpec()
+	spec.ProtocolVersion = protocol.Version3
 	spec.Seed, spec.Validators, spec.Chains, spec.StateBytes = 1, 1, 12*v3.ChainsPerTask, 16*maxUnwrittenBytes
 	node := importGenesis(t, spec)
 	_, err := node.VerifySnapshot(t.Context(), bytes.NewReader(exportBytes(t, node)))

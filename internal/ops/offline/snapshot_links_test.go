@@ -29,9 +29,9 @@ func TestSnapshotLinksASavepointOfARetiredCommittee(t *testing.T) {
 		header := node.Genesis.Certificate(partition).Header
 		for committee.Record.Epoch = 0; committee.Record.Epoch <= 2; committee.Record.Epoch++ {
 			header.Height, header.Parent = header.Height+1, header.ComputeHash()
-			batch := committee.CertifyBatch(header, &protocol.Body{})
-			header = batch.Certificate.Header
-			require.NoError(t, target.appendBatch(codec.Encode(batch.Certificate), batch.Summary.Encoded))
+			certificate, body := committee.CertifyEmptyBatch(header)
+			header = certificate.Header
+			require.NoError(t, target.appendBatch(codec.Encode(certificate), body))
 		}
 		require.NoError(t, target.flushEntries())
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
+	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 )
 
 // GenesisTime is the timestamp of every genesis that NewCommittee creates.
@@ -98,6 +99,19 @@ func (c *Committee) CertifyBatch(header protocol.Header, body *protocol.Body) *p
 	header.MessagesRoot, header.SwitchesEpoch = summary.MessagesRoot, summary.SwitchesEpoch
 	header.SetVersionFields(&c.Record, body, header.Nonce)
 	return &protocol.CertifiedBatch{Certificate: c.CertifyHeader(header, protocol.PhaseCommit), Body: body, Summary: summary}
+}
+
+// CertifyEmptyBatch is CertifyBatch for an empty body in the format of the committee's protocol version.
+func (c *Committee) CertifyEmptyBatch(header protocol.Header) (certificate *protocol.Certificate, encodedBody []byte) {
+	batch := c.CertifyBatch(header, &protocol.Body{})
+	if !c.Record.HasVersion(protocol.Version4) {
+		return batch.Certificate, batch.Summary.Encoded
+	}
+	var empty v4.Batch
+	empty.Encode(nil)
+	header.SetVersionFields(&c.Record, batch.Body, header.Nonce)
+	header.BodyHash, header.BlocksRoot = empty.BodyHash, empty.BlocksRoot
+	return c.CertifyHeader(header, protocol.PhaseCommit), empty.Encoded
 }
 
 // ProposeSuccessor returns the next epoch's committee and the authorized change to it.
