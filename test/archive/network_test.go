@@ -69,11 +69,15 @@ func (n *testNetwork) sendPayments(count int, awaitedStatus string) {
 	}
 }
 
-// getLogs returns the log bounds of each partition of node.
-func (n *testNetwork) getLogs(node localnet.Node) (logs []*cairnv1.LogStatus) {
+func (n *testNetwork) getPartitions(node localnet.Node) []*cairnv1.PartitionStatus {
 	status, err := n.client.GetNodeStatus(n.NewContext(), netclient.ConvertNode(node.BuildEntry()))
 	require.NoError(n.t, err)
-	for _, partition := range status.Partitions {
+	return status.Partitions
+}
+
+// getLogs returns the log bounds of each partition of node.
+func (n *testNetwork) getLogs(node localnet.Node) (logs []*cairnv1.LogStatus) {
+	for _, partition := range n.getPartitions(node) {
 		logs = append(logs, partition.Log)
 	}
 	return logs
@@ -101,12 +105,17 @@ func (n *testNetwork) waitUntilPruned() {
 	})
 }
 
-// waitForSavepoints returns after enough batches that only missing archives can prevent pruning.
+// waitForSavepoints returns when each validator has a savepoint that is several checkpoint intervals
+// later than the current batch, so that only missing archives can prevent pruning.
 func (n *testNetwork) waitForSavepoints() {
 	n.t.Helper()
 	const idleBatchCount = 8
 	current := n.getLogs(n.ListValidatorNodes()[0])
-	n.waitUntilLogs(n.ListValidatorNodes(), func(partition int, log *cairnv1.LogStatus) bool {
-		return log.LastBatchHeight > current[partition].LastBatchHeight+idleBatchCount
-	})
+	for _, node := range n.ListValidatorNodes() {
+		for partition, log := range current {
+			n.waitUntil(func() bool {
+				return n.getPartitions(node)[partition].Ledger.GetSavepointBatchHeight() > log.LastBatchHeight+idleBatchCount
+			})
+		}
+	}
 }

@@ -78,16 +78,17 @@ func (n *testNetwork) startNode(member localnet.Node) {
 	// All nodes share this process. A node that requests huge pages briefly allocates
 	// its whole heap, which the running nodes would count against their memory_limit.
 	configuration.Tuning.Set("runtime.huge_page_bytes", "0")
-	// Each node also counts the live heap of every other node and test. Up to 110 nodes run
+	// Each node also counts the live heap of every other node and test. Several networks run
 	// at once, and with the largest requests they exceed the 1 GiB of a test network.
 	configuration.MemoryLimit = config.DefaultNode().MemoryLimit
 	ctx, cancel := context.WithCancel(context.WithoutCancel(n.ctx))
 	result := make(chan error, 1)
 	go func() { result <- node.Run(ctx, configuration, slog.New(slog.DiscardHandler)) }()
-	n.stops[member.Directory] = sync.OnceFunc(func() {
+	stopOnce := sync.OnceValue(func() error {
 		cancel()
-		require.NoError(n.t, <-result)
+		return <-result
 	})
+	n.stops[member.Directory] = func() { require.NoError(n.t, stopOnce()) }
 	n.t.Cleanup(n.stops[member.Directory])
 }
 
@@ -106,6 +107,21 @@ func (n *testNetwork) setFaults(members []localnet.Node, settings fault.Settings
 func (n *testNetwork) waitUntil(condition func() bool) {
 	n.t.Helper()
 	require.Eventually(n.t, condition, waitTimeout, pollInterval)
+}
+
+// waitUntilApplied returns when every node has applied the batches that n.client has seen. A new client may read from any of them.
+func (n *testNetwork) waitUntilApplied() {
+	n.t.Helper()
+	for _, member := range n.client.ListNodes() {
+		for _, partition := range member.Partitions {
+			height, err := n.client.GetBatchHeight(n.ctx, partition, client.ReadOptions{})
+			require.NoError(n.t, err)
+			n.waitUntil(func() bool {
+				_, err := n.client.GetPosition(n.ctx, partition, client.ReadOptions{Validator: &member.Key, MinBatchHeight: height})
+				return err == nil
+			})
+		}
+	}
 }
 
 func (n *testNetwork) connect(configuration client.Config) *client.Client {

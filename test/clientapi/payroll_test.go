@@ -102,6 +102,7 @@ func TestDryRunAppliesTheConfiguredBacklogLimit(t *testing.T) {
 	})
 	n.setFaults(n.ListNodes(), fault.Settings{HoldDelivery: true})
 	n.requireStatus(client.StatusSent, client.NewTransfer(5, slices.Repeat([]client.Leg{{Recipient: 2, Amount: 1}}, 50)...))
+	n.waitUntilApplied()
 
 	n.requireFailure("payroll --dry-run --from 5 "+writeFile(t, "to,amount\n2,1\n"), "nodes admit no more at 50")
 	n.requireReport("payroll --dry-run --from 5 "+writeFile(t, "to,amount\n3,1\n"), 0, `{"payments": 1}`)
@@ -119,6 +120,7 @@ func TestDryRunAppliesTheLimitOnAllOfAPayersMessages(t *testing.T) {
 	for range 7 {
 		n.requireStatus(client.StatusSent, client.NewTransfer(5, slices.Repeat(legs, protocol.MaxLegs/recipientCount)...))
 	}
+	n.waitUntilApplied()
 
 	n.requireFailure("payroll --dry-run --from 5 "+writeFile(t, "to,amount\n10,1\n"), "undelivered messages in all")
 }

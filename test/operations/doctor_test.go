@@ -17,7 +17,8 @@ import (
 
 func TestDoctorAndPruneUseTheCurrentCommittee(t *testing.T) {
 	spec := harness.DefaultSpec()
-	spec.Archives = 1
+	// The validators keep batch 1, because a second archive never confirms it.
+	spec.Archives, spec.Config.History.ArchiveQuorum = 1, 2
 	network := harness.Launch(t, spec)
 	require.NoError(t, network.Replace(network.NewContext(), network.ListValidatorNodes(3)))
 	trustRoot, validators := filepath.Join(t.TempDir(), netdir.TrustedEpochFile), network.ListValidatorNodes()
@@ -41,6 +42,7 @@ func TestDoctorAndPruneUseTheCurrentCommittee(t *testing.T) {
 		requireSuccess(t, "lost-disk propose --network", network.Path, "--validator", validators[3].Name, "--output", filepath.Join(t.TempDir(), "lost.json"))
 	}
 	require.NoError(t, network.Kill(network.NewContext(), validators[3:]))
+	editConfiguration(t, validators[3], func(configuration *config.Node) { configuration.History.ArchiveQuorum = 1 })
 	requireSuccess(t, "prune --config", configPath)
 	require.NoError(t, network.Kill(network.NewContext(), network.ListArchiveNodes()))
 	// The validators pass on the changes that they stored before their trust root.
