@@ -4,14 +4,22 @@ BINARY ?= bin/cairn
 PLATFORMS ?= linux/amd64 linux/arm64 darwin/arm64
 GOLANGCI_LINT_VERSION := v2.15.0
 GOLANGCI_LINT := bin/tools/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
+CORES := $(shell nproc 2>/dev/null || echo 1)
 # Each package of process tests runs several networks, so it gets ten cores.
-PROCESS_TEST_JOBS ?= $(shell cores=$$(nproc 2>/dev/null || echo 1); echo $$((cores < 20 ? 1 : cores / 10)))
+PROCESS_TEST_JOBS ?= $(shell echo $$(($(CORES) < 20 ? 1 : $(CORES) / 10)))
+# A network needs 400 to 2,000 disk writes per second, so each package runs at most four at once on a disk, and eight in memory.
+# See journal/bugs/process-tests-on-a-slow-disk.md.
+DISK_NETWORKS ?= $(shell echo $$(($(CORES) < 4 ? $(CORES) : 4)))
+MEMORY_NETWORKS ?= $(shell echo $$(($(CORES) < 8 ? $(CORES) : 8)))
+# The networks of these packages are always on disk. The others use MEMORY_DIRECTORY, if the machine has one with 32 GiB free.
+DISK_PACKAGES := /test/(promises|scenarios|upgrade)$$
+MEMORY_DIRECTORY ?= $(shell df -Pk /dev/shm 2>/dev/null | awk 'NR == 2 && $$4 >= 32 * 1024 * 1024 { print "/dev/shm" }')
 FUZZ_TIME ?= 5000x
 PYTHON_TOOLS := bin/tools/python
 # Each script of a known bug gets three cores.
-KNOWN_BUG_JOBS ?= $(shell cores=$$(nproc 2>/dev/null || echo 1); echo $$((cores < 6 ? 1 : cores / 3)))
+KNOWN_BUG_JOBS ?= $(shell echo $$(($(CORES) < 6 ? 1 : $(CORES) / 3)))
 
-.PHONY: build release test test-unit test-process lint fuzz known-bugs mutations model generate clean
+.PHONY: build release test test-unit test-process test-process-disk test-process-memory lint fuzz known-bugs mutations model generate clean
 
 build:
 	CGO_ENABLED=0 $(GO) build -trimpath -ldflags "-X github.com/corvane-pay/cairn/internal/version.release=$(VERSION)" -o "$(BINARY)" ./cmd/cairn
@@ -28,7 +36,14 @@ test-unit:
 
 # Scenarios on real processes, sockets and disks.
 test-process:
-	$(GO) test -p $(PROCESS_TEST_JOBS) -timeout 60m ./test/...
+	$(MAKE) --keep-going -j $(if $(MEMORY_DIRECTORY),$(PROCESS_TEST_JOBS),1) test-process-disk test-process-memory
+
+test-process-disk:
+	$(GO) test -p $(PROCESS_TEST_JOBS) -parallel $(DISK_NETWORKS) -timeout 60m $$($(GO) list ./test/... | grep -E '$(DISK_PACKAGES)')
+
+test-process-memory:
+	$(GO) test -p $(PROCESS_TEST_JOBS) $(if $(MEMORY_DIRECTORY),-exec "env TMPDIR=$(MEMORY_DIRECTORY)" -parallel $(MEMORY_NETWORKS),-parallel $(DISK_NETWORKS)) \
+		-timeout 60m $$($(GO) list ./test/... | grep -vE '$(DISK_PACKAGES)')
 
 lint: $(GOLANGCI_LINT)
 	$(GO) vet ./...

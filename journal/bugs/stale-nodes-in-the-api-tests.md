@@ -1,6 +1,6 @@
 # The API tests fail on a saturated disk
 
-Open. It needs a disk that other programs saturate, and 0e0bb7a fails in the same way.
+It needs a saturated disk, and 0e0bb7a fails in the same way. The suite itself saturated it, which [a later entry](process-tests-on-a-slow-disk.md) measures and ends.
 
 - **Symptom.** `test/clientapi` failed in two full runs on a shared machine. In the second, two tests with separate networks both failed after about 22 s,
   with `the node has applied no batch for 4s`. In the first, a stalled node refused a read although it served again, which 7ff04d29 has fixed.
