@@ -31,6 +31,8 @@ const (
 	maxForwarderLoadPercent = 85
 	// forwarderWaitBytes is the proposal size that adds one ProposalOptions.ForwarderWait to a leaf's wait.
 	forwarderWaitBytes = 256 << 10
+	// A leaf also waits waitToCopyDelayRatio times the typical delay of a copy. Each copy changes that delay by one part in copyDelayStepDivisor.
+	waitToCopyDelayRatio, copyDelayStepDivisor = 2, 8
 	// forwarderWaitRoundTrips is the number of round trips to its forwarder that a leaf adds
 	// to its wait. A connection needs them to enlarge its congestion window.
 	forwarderWaitRoundTrips = 2

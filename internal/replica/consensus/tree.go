@@ -29,6 +29,8 @@ type proposalTree struct {
 	leaf    leafState
 	// forwardedHeight is the last height at which the node forwarded a proposal.
 	forwardedHeight protocol.BatchHeight
+	// typicalCopyDelay follows the median time from a notice to its copy, which a minority of forwarders cannot raise.
+	typicalCopyDelay time.Duration
 }
 
 func (t *proposalTree) startRound() { t.payload, t.leaf = nil, leafState{} }
@@ -57,6 +59,8 @@ type leafState struct {
 	// copies holds the latest copy from each member, since a copy may precede the notice.
 	copies    map[protocol.MemberIndex]*proposalMessage
 	requested bool
+	// hasCopy reports that the announced copy has arrived, in time or not.
+	hasCopy bool
 }
 
 // countForwarders minimizes the sum of the copies that the leader and one forwarder send.
@@ -207,7 +211,22 @@ func (t *proposalTree) takeCopy() (*proposalMessage, error) {
 		t.requestDirectProposal()
 		return nil, fmt.Errorf("proposal from forwarder %d differs from the notice of leader %d", leaf.notice.forwarder, t.leader)
 	}
+	if !leaf.hasCopy {
+		leaf.hasCopy = true
+		t.recordCopyDelay(t.now.Sub(leaf.noticeTime))
+	}
 	return message, nil
+}
+
+// recordCopyDelay moves typicalCopyDelay one step toward delay. Without that, the leaves of a slow committee would
+// request every proposal from the leader too, and so add load when it is highest.
+func (t *proposalTree) recordCopyDelay(delay time.Duration) {
+	step := t.typicalCopyDelay / copyDelayStepDivisor
+	if delay < t.typicalCopyDelay {
+		step = -step
+	}
+	lowest, highest := t.config.Proposals.ForwarderWait/waitToCopyDelayRatio, t.config.Timing.RoundTimeout/2/waitToCopyDelayRatio
+	t.typicalCopyDelay = min(max(t.typicalCopyDelay+step, lowest), highest)
 }
 
 // checkForwarderTimeout falls back to the leader if the forwarder is unreachable or late.
@@ -219,6 +238,7 @@ func (t *proposalTree) checkForwarderTimeout() {
 	wait := t.config.Proposals.ForwarderWait
 	wait += wait * time.Duration(leaf.notice.payloadBytes) / forwarderWaitBytes
 	wait += forwarderWaitRoundTrips * t.getRoundTrip(leaf.notice.forwarder)
+	wait = max(wait, waitToCopyDelayRatio*t.typicalCopyDelay)
 	if t.activity.isUnreachable(leaf.notice.forwarder) || t.isDue(leaf.noticeTime.Add(wait)) {
 		t.requestDirectProposal()
 	}

@@ -148,6 +148,30 @@ func TestFaultyForwardersCauseNoTimeout(t *testing.T) {
 	}
 }
 
+func TestLeavesStopRequestingProposalsThatEveryForwarderDeliversLate(t *testing.T) {
+	t.Parallel()
+	c := launchTreeCluster(t, 16)
+	countFallbacks := func(batchCount protocol.BatchHeight) (count uint64) {
+		for _, n := range c.nodes {
+			n.machine.counters.TreeFallbacks = 0
+		}
+		require.True(t, c.runBatches(batchCount, 10*time.Second))
+		for _, n := range c.nodes {
+			count += n.machine.counters.TreeFallbacks
+		}
+		return count
+	}
+	c.getDelay = func(_, _ *node) time.Duration { return 50 * time.Millisecond }
+	require.NotZero(t, countFallbacks(20))
+	require.Zero(t, countFallbacks(10))
+
+	c.getDelay = nil
+	countFallbacks(30)
+	for _, n := range c.listFollowers() {
+		require.Equal(t, n.machine.config.Proposals.ForwarderWait, waitToCopyDelayRatio*n.machine.tree.typicalCopyDelay)
+	}
+}
+
 func TestForwarderForwardsOnlyForLeaderAndOncePerHeight(t *testing.T) {
 	t.Parallel()
 	c := launchTreeCluster(t, 7)
