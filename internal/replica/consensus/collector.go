@@ -8,8 +8,7 @@ import (
 )
 
 // collector gathers the signatures for one certificate. They arrive over
-// authenticated connections and are verified only when there are enough, as one
-// signature batch.
+// authenticated connections and are verified in groups.
 type collector struct {
 	// votes is in order of arrival. The first verifiedCount are verified.
 	votes         []protocol.Vote

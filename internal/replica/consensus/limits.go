@@ -58,6 +58,8 @@ const (
 	// slowLoadExcess is the same for a slow host, which needs more of its CPU time for the work that all members do.
 	slowLoadExcess = 8
 	maxLoadPercent = 100
+	// earlyVoteGroupSize votes are verified together while their collector waits for more, so that few remain when the last arrives.
+	earlyVoteGroupSize = 8
 	// unsplitBatchCount is the number of batches that a leader certifies before it splits signature
 	// checks. Byzantine members can fail a split batch, and so end the term.
 	unsplitBatchCount = 3

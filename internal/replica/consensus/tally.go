@@ -104,10 +104,14 @@ func (t *voteTally) buildCertificate(votes *collector, phase protocol.Phase, pro
 		return protocol.Certificate{Header: *proposal.header, Round: t.position.Round, Phase: phase, Votes: votes}
 	}
 	areEnough := func(votes []protocol.Vote) bool { return new(newCertificate(votes)).HasEnoughVotes(t.committee.record) }
-	selected := t.finishCollection(votes, phase == protocol.PhaseCommit, areEnough, func(vote *protocol.Vote) protocol.Hash {
+	computeDigest := func(vote *protocol.Vote) protocol.Hash {
 		return t.computeVoteDigest(phase, proposal.hash, vote.Excluded)
-	})
+	}
+	selected := t.finishCollection(votes, phase == protocol.PhaseCommit, areEnough, computeDigest)
 	if selected == nil {
+		if !votes.complete && len(votes.votes)-votes.verifiedCount >= earlyVoteGroupSize {
+			votes.verifyVotes(t.config.Verifier.Scheme(), t.committee.keys, computeDigest)
+		}
 		return nil
 	}
 	return &hashedCertificate{Certificate: new(newCertificate(selected)), hash: proposal.hash}
