@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	// creditRetention is the least time for which a credit stays in the index.
-	creditRetention = time.Second
+	// creditRetention is the least time for which a credit stays in the index. It covers a client's
+	// change of nodes, or a stall of its process, after which tracing thousands of credits would take seconds.
+	creditRetention = 3 * time.Second
 	// traceDelay is the wait before a credit is first traced. The wait between
 	// further attempts doubles from traceInterval up to maxTraceDelay.
 	traceDelay    = time.Second
