@@ -21,7 +21,9 @@ type cpuMeter struct {
 	previous *cairnv1.HostCounters
 	// These are moving averages. sustainedUtilization is the host's over a longer time.
 	processCores, hostUtilization, sustainedUtilization float64
-	spareCoresBits                                      atomic.Uint64
+	// networkUtilization is the part of hostUtilization that is spent in interrupts.
+	networkUtilization float64
+	spareCoresBits     atomic.Uint64
 }
 
 // recordSample updates the estimate for a process that can use at most maxCores.
@@ -36,11 +38,14 @@ func (m *cpuMeter) recordSample(sample *cairnv1.HostCounters, maxCores float64) 
 	if hasHostCounters := sample.TaskSeconds > 0; hasHostCounters {
 		utilization := usage.ComputeShare(usage.SumBusySeconds())
 		m.hostUtilization += cpuSampleWeight * (utilization - m.hostUtilization)
+		m.networkUtilization += cpuSampleWeight * (usage.ComputeShare(usage.NetworkSeconds) - m.networkUtilization)
 		m.sustainedUtilization += sustainedSampleWeight * (utilization - m.sustainedUtilization)
 	}
 	utilization := max(m.hostUtilization, m.processCores/maxCores, math.SmallestNonzeroFloat64)
 	// On a shared host, the process counts on its present share of the busy time, and at least on one core or its quota.
-	availableCores := max(m.processCores/utilization, min(maxCores, 1))
+	// Interrupts serve the processes, and do not compete with them for the idle time.
+	competingUtilization := max(m.hostUtilization-m.networkUtilization, m.processCores/maxCores, math.SmallestNonzeroFloat64)
+	availableCores := max(m.processCores/competingUtilization, min(maxCores, 1))
 	m.spareCoresBits.Store(math.Float64bits(availableCores * (1 - min(utilization, maxCountedUtilization))))
 }
 

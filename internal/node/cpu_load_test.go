@@ -30,3 +30,14 @@ func TestSpareCores(t *testing.T) {
 		require.InDelta(t, host.expected, meter.getSpareCores(), 0.01, name)
 	}
 }
+
+func TestInterruptsDoNotLowerTheProcessShareOfIdleCores(t *testing.T) {
+	var meter cpuMeter
+	for second := range 50 {
+		elapsed := float64(second)
+		meter.recordSample(&cairnv1.HostCounters{
+			TimeUs: int64(second) * 1e6, ProcessSeconds: 2 * elapsed, TaskSeconds: 2 * elapsed, InterruptSeconds: elapsed, IdleSeconds: elapsed,
+		}, 4)
+	}
+	require.InDelta(t, 1, meter.getSpareCores(), 0.01)
+}
