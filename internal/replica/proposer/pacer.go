@@ -41,9 +41,11 @@ func (p *batchPacer) getNextTokenTime() time.Time {
 }
 
 // ComputeInterval returns the interval at which the fixed cost of voting in partitionCount
-// partitions, or that of leading one if it is higher, equals spareCores.
+// partitions, or that of leading one if it is higher, equals the budget that spareCores gives.
+// That is spareCores on a saturated node, and twice as much from one spare core on, where a shorter wait outweighs the load.
 func ComputeInterval(memberCount, partitionCount int, spareCores float64) time.Duration {
 	batchCost := batchBaseCost + time.Duration(memberCount)*batchCostPerMember
 	fixedCost := float64(batchCost) * float64(max(partitionCount, leaderCostBatches))
-	return time.Duration(min(fixedCost/spareCores, float64(maxMeasuredInterval)))
+	budgetCores := spareCores * (1 + min(spareCores, 1))
+	return time.Duration(min(fixedCost/budgetCores, float64(maxMeasuredInterval)))
 }
