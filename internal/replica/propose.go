@@ -123,8 +123,10 @@ func (r *Replica) prepareBuild(height protocol.BatchHeight, round protocol.Round
 	var err error
 	input := r.selectInput(epoch, round, skipChain)
 	built.selection = input.Selection
-	r.machine.SendSignatureList(r.config.Loop.Now(), listSignatureChecks(input.Operations), r.policy.LastDuration())
-	r.processOutput()
+	operations, parentDuration := input.Operations, r.policy.LastDuration()
+	r.gate.Loop.Post(func() { // The build has started by then.
+		r.runVotingTask(func() { r.machine.SendSignatureList(r.gate.Now(), listSignatureChecks(operations), parentDuration) })
+	})
 	work = func() {
 		input.Nonce = protocol.DrawNonce(r.config.Rand)
 		built.execution, err = r.ledger.Build(input, header)
