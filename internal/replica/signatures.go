@@ -16,7 +16,9 @@ import (
 // small groups, which finish sooner.
 const (
 	smallSignatureGroup, largeSignatureGroup = 64, 512
-	maxSmallGroupSignatures                  = 3 * smallSignatureGroup
+	// Up to maxUnqueuedSignatures are checked without waiting for a compute slot, which takes longer than they do.
+	maxUnqueuedSignatures   = 8
+	maxSmallGroupSignatures = 3 * smallSignatureGroup
 )
 
 // signatureStage checks owner signatures outside the loop.
@@ -142,7 +144,7 @@ func (s *signatureStage) checkApprovals(change *protocol.CommitteeChange) error 
 func (s *signatureStage) verifyInGroups(checks []protocol.SignatureCheck, groupSize int, isCanceled *atomic.Bool) []error {
 	results := slices.Repeat([]error{ErrInterrupted}, len(checks))
 	groupCount := (len(checks) + groupSize - 1) / groupSize
-	s.loop.RunParallel(groupCount, func(group int) {
+	verifyGroup := func(group int) {
 		if isCanceled.Load() {
 			return
 		}
@@ -154,7 +156,12 @@ func (s *signatureStage) verifyInGroups(checks []protocol.SignatureCheck, groupS
 				results[index] = nil
 			}
 		}
-	})
+	}
+	if groupCount == 1 && len(checks) <= maxUnqueuedSignatures {
+		verifyGroup(0)
+	} else {
+		s.loop.RunParallel(groupCount, verifyGroup)
+	}
 	return results
 }
 
