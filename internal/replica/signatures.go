@@ -25,6 +25,8 @@ const (
 type signatureStage struct {
 	loop     eventloop.Loop
 	verifier *protocol.Verifier
+	// runAtLowPriority may be nil.
+	runAtLowPriority func(work func())
 	// onJobDone runs on the loop.
 	onJobDone func()
 	// early belongs to the latest signature list, until a validation takes it. validatedHeight is that of the latest validation.
@@ -62,7 +64,7 @@ func (s *signatureStage) verifyRequests(requests []engine.Request) []error {
 	if len(requests) <= maxSmallGroupSignatures {
 		groupSize = smallSignatureGroup
 	}
-	ownerResults := s.verifyInGroups(listSignatureChecks(requests), groupSize, new(atomic.Bool))
+	ownerResults := s.verifyInGroups(listSignatureChecks(requests), groupSize, nil)
 	results := make([]error, len(requests))
 	for index, request := range requests {
 		if request.Operation.Kind == protocol.OperationChangeCommittee {
@@ -140,12 +142,12 @@ func (s *signatureStage) checkApprovals(change *protocol.CommitteeChange) error 
 }
 
 // verifyInGroups returns nil or ErrInvalidSignature for each check, and ErrInterrupted for
-// the groups that have not begun when isCanceled is set.
-func (s *signatureStage) verifyInGroups(checks []protocol.SignatureCheck, groupSize int, isCanceled *atomic.Bool) []error {
+// the groups that have not begun when job is canceled. job is nil unless the checks are for a vote.
+func (s *signatureStage) verifyInGroups(checks []protocol.SignatureCheck, groupSize int, job *signatureJob) []error {
 	results := slices.Repeat([]error{ErrInterrupted}, len(checks))
 	groupCount := (len(checks) + groupSize - 1) / groupSize
 	verifyGroup := func(group int) {
-		if isCanceled.Load() {
+		if job != nil && job.isCanceled.Load() {
 			return
 		}
 		start, end := group*len(checks)/groupCount, (group+1)*len(checks)/groupCount
@@ -157,9 +159,12 @@ func (s *signatureStage) verifyInGroups(checks []protocol.SignatureCheck, groupS
 			}
 		}
 	}
-	if groupCount == 1 && len(checks) <= maxUnqueuedSignatures {
+	switch {
+	case groupCount == 1 && len(checks) <= maxUnqueuedSignatures:
 		verifyGroup(0)
-	} else {
+	case job != nil && len(checks) > maxSmallGroupSignatures && s.runAtLowPriority != nil:
+		s.loop.RunParallel(groupCount, func(group int) { s.runAtLowPriority(func() { verifyGroup(group) }) })
+	default:
 		s.loop.RunParallel(groupCount, verifyGroup)
 	}
 	return results
@@ -209,7 +214,7 @@ func (s *signatureStage) startJob(job *signatureJob) {
 }
 
 func (s *signatureStage) runJob(job *signatureJob) {
-	job.results = s.verifyInGroups(job.checks, largeSignatureGroup, &job.isCanceled)
+	job.results = s.verifyInGroups(job.checks, largeSignatureGroup, job)
 	for _, operation := range job.changes {
 		job.changeError = ErrInterrupted
 		if !job.isCanceled.Load() {
