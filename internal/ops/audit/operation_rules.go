@@ -63,7 +63,10 @@ func (p *partition) meterUnpaidBytes(block blockID, operation *protocol.Operatio
 	}
 	size, allowance := uint64(operation.EncodedSize()), uint64(0)
 	if isSmall {
-		size, allowance = size/protocol.SmallOperationDivisor, max(model.limit, protocol.DefaultUnpaidBytesPerHour)
+		size /= protocol.SmallOperationDivisor
+	}
+	if isSmall && operation.Kind != protocol.OperationCaptureHold {
+		allowance = max(model.limit, protocol.DefaultUnpaidBytesPerHour)
 	}
 	model.hour, model.used = hour, model.used+size
 	if model.used-min(model.used, allowance) > model.limit {

@@ -102,6 +102,22 @@ func TestUnpaidBytesStopLargeOperationsUntilTheNextHour(t *testing.T) {
 	c.requireResult(t, protocol.ResultApplied, large)
 }
 
+func TestResolverCannotBlockTheOwnerWithDeclinedCaptures(t *testing.T) {
+	c := newTestChain(protocol.ChainAccount)
+	c.requireResult(t, protocol.ResultApplied, protocol.Operation{Kind: protocol.OperationSetQuota, Quota: &protocol.Quota{UnpaidBytesPerHour: 60}})
+	c.requireResult(t, protocol.ResultApplied, protocol.Operation{
+		Kind: protocol.OperationCreateHold, Legs: []protocol.Leg{{Amount: 1}}, Owner: registrarKey, Hold: &protocol.HoldTerms{Deadline: c.context.Timestamp + 1},
+	})
+	capture := protocol.Operation{Kind: protocol.OperationCaptureHold, Hold: &protocol.HoldTerms{ID: c.HighestID, Amounts: []protocol.Amount{2}}}
+	c.requireResult(t, protocol.ResultHoldExceeded, capture)
+	_, err := c.executeOperation(capture)
+	require.ErrorIs(t, err, account.ErrQuotaExceeded)
+
+	c.requireResult(t, protocol.ResultApplied, protocol.Operation{Kind: protocol.OperationChangeOwner, Owner: ownerKey})
+	capture.Hold.Amounts = nil
+	c.requireResult(t, protocol.ResultApplied, capture)
+}
+
 func TestChainHasAtMost64Subscribers(t *testing.T) {
 	c := newTestChain(protocol.ChainRelay)
 	subscribe := func(sender protocol.ChainID) v4.Action {

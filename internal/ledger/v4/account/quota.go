@@ -19,9 +19,11 @@ func (d *Draft) meterUnpaidBytes(context *Context, operation *protocol.Operation
 	limit := d.GetDetails(context.Source).Quota.FillDefaults().UnpaidBytesPerHour
 	size, allowance := uint64(operation.EncodedSize()), uint64(0)
 	if size <= protocol.MaxUnmeteredBytes {
-		// Large operations cannot use up the allowance, so small ones still execute after those are refused.
 		size /= protocol.SmallOperationDivisor
-		allowance = max(limit, protocol.DefaultUnpaidBytesPerHour)
+		// Neither large operations nor a resolver can use up the allowance, so the owner's small ones still execute after those are refused.
+		if !operation.Kind.IsSignedByResolver() {
+			allowance = max(limit, protocol.DefaultUnpaidBytesPerHour)
+		}
 	}
 	usage := advanceUsage(d.UnpaidBytes, limit, context.Timestamp)
 	usage.Amount += size
