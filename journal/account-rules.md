@@ -67,6 +67,7 @@ repeat's first ID, and the rules take those from a certified block. The tests re
 - **A closure ends holds.** Otherwise the same hold would keep money from the sweep for a year.
 - **A frozen owner cannot cancel a recovery.** That is how a stolen key is replaced. It gives the controller nothing that a closure does not.
 - **A repeat precedes every other result,** so a retry after a freeze, or after the money is spent, still finds the first payment.
+- **A declined capture counts against the payer's unpaid bytes, without the allowance of small operations.** So a resolver can neither fill history nor block the owner's key change.
 - **Voters check only that a resolver key has no small order.** The full check costs about as much as a signature, and would run in the serial execution of each hold. Admission does it.
 
 ## Cost
@@ -95,5 +96,5 @@ After that, 1,200 simulator runs with the rules passed (600 seeds, with and with
 ## Limits
 
 - The budget of 4.2 million keys per partition is a constant, chosen for about 400 MB of memory. A tenth of 30,000 payments per second, on 6 partitions, can have lifetimes of 1.7 h and not of 24 h. That would need the map on disk.
-- The keys are restored before the chains, and not beside them.
+- A joiner indexes the keys on one thread, while it downloads the chains. I did not measure what that overlap gains, which is at most the time of the open.
 - Expired holds stay in an idle chain's snapshot until its next operation.

@@ -51,6 +51,12 @@ func drawVersion4Body(t *rapid.T) []byte {
 		if drawNumber() == 1 {
 			operation.Idempotency = &protocol.Idempotency{Key: []byte("key")}
 		}
+		switch drawNumber() % 5 {
+		case 2:
+			return v4.Executed{Operation: operation, Result: protocol.ResultRepeated + protocol.Result(drawNumber()%2), FirstID: drawID()}
+		case 3:
+			return v4.Executed{Operation: operation, Result: protocol.ResultApplied, RecoveryTime: protocol.Timestamp(drawNumber() >> 1)}
+		}
 		return v4.Executed{Operation: operation, Result: protocol.Result(1 + drawNumber()%2), Subscribers: drawChains(), Payout: drawLegs()}
 	}
 	batch := new(v4.Batch)

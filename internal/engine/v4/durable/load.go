@@ -59,7 +59,7 @@ type MapRoot struct {
 	Ref merkle.Ref
 }
 
-// NewLoader verifies record against certificate, and reads the pages of the maps of ListPartitionMaps.
+// NewLoader verifies record against certificate, and reads the pages of the inbox and of the refunds. Those of the keys must be stored too.
 // The error is that of partition.NewRestorer.
 func NewLoader(config partition.Config, certificate *protocol.Certificate, outline *manifest.Outline, record []byte) (*Loader, error) {
 	restorer, err := partition.NewRestorer(config, &certificate.Header, record)
@@ -82,6 +82,9 @@ func (l *Loader) visitChain(_ rows.Slot, snapshot *v4.Snapshot) {
 	l.state.RecordRoots[snapshot.Chain] = snapshot.Extension.Records
 	l.newRoots = append(l.newRoots, MapRoot{RecordsOf(snapshot.Chain), snapshot.Extension.Records})
 }
+
+// LoadKeys is partition.Restorer.LoadKeys. It shortens Finish if it runs while the pieces are added.
+func (l *Loader) LoadKeys() { l.state.Restorer.LoadKeys() }
 
 // TakeRoots returns, in the order of their loading, the records of the chains in a range that no earlier call has returned.
 func (l *Loader) TakeRoots(chains manifest.Range) (roots []MapRoot) {
@@ -170,6 +173,9 @@ func loadLease(
 	chainPieceCount := len(lease.Outline.Pieces)
 	errs := make([]error, chainPieceCount+len(loader.OutcomePieces))
 	runParallel(len(errs), func(index int) {
+		if index == 0 {
+			loader.LoadKeys()
+		}
 		if index < chainPieceCount {
 			errs[index] = lease.LoadPiece(loader.Chains, index)
 			return

@@ -103,7 +103,12 @@ func (r *restore) finishUnits(err error) {
 		r.Stop()
 		r.attempt.Finish(err)
 	case r.loader == nil:
-		r.runStep(r.startLoader, r.download.addUnits)
+		r.runStep(r.startLoader, func(units []*unit) {
+			if !r.header.state.Keys.IsZero() {
+				r.service.config.Loop.Offload(r.loader.LoadKeys, func() {})
+			}
+			r.download.addUnits(units)
+		})
 	case len(r.refused) > max(maxRefusedChains, int(r.getPivot().ManifestRoot.Count/2)):
 		r.Abandon(fmt.Errorf("%w of %d chains", statesync.ErrNoSource, len(r.refused)))
 	default:

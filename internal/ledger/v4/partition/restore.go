@@ -31,13 +31,14 @@ func (p *Partition) AppendSavepointRecord(buffer []byte) []byte {
 
 // Restorer opens a partition from a savepoint, the pivot, in these steps:
 //
-//  1. AddSnapshot for each verified chain, and Outcomes().AddPiece for each piece. Those calls may overlap.
+//  1. AddSnapshot for each verified chain, Outcomes().AddPiece for each piece, and optionally LoadKeys. Those calls may overlap.
 //  2. SetChains.
 //  3. ReplayBatch for each batch from the pivot's ReplayFrom up to the pivot.
 //  4. Finish.
 type Restorer struct {
 	partition *Partition
 	outcomes  *outcomes.Loader
+	openKeys  func() (*idempotency.Table, error)
 	// mutex guards partition and streams during step 1.
 	mutex   sync.Mutex
 	streams *stream.Rebuilder
@@ -58,8 +59,8 @@ type replayScratch struct {
 	stateHashes []v4.Hash
 }
 
-// NewRestorer verifies the result of AppendSavepointRecord against a certified pivot, and reads the pages of the inbox,
-// of the partition's refunds and of the idempotency keys. The error wraps ErrInvalidSnapshot, or is that of a page.
+// NewRestorer verifies the result of AppendSavepointRecord against a certified pivot, and reads the pages of the inbox
+// and of the partition's refunds. The error wraps ErrInvalidSnapshot, or is that of a page.
 func NewRestorer(config Config, pivot *protocol.Header, record []byte) (*Restorer, error) {
 	p := &Partition{config: config, header: *pivot, chains: newChainSet(config.Pages)}
 	p.schedule = checkpointSchedule{interval: config.Network.CheckpointInterval, older: getPosition(pivot), newer: getPosition(pivot)}
@@ -114,9 +115,9 @@ func (r *Restorer) openRecord(record []byte) error {
 	if p.inbox, err = inbox.Open(parameters, p.state.Inbox, p.config.Pages.OpenInboxPages()); err != nil {
 		return err
 	}
-	if p.keys, err = idempotency.Open(p.state.Keys, p.config.Pages.OpenKeyPages()); err != nil {
-		return err
-	}
+	r.openKeys = sync.OnceValues(func() (*idempotency.Table, error) {
+		return idempotency.Open(verified.State.Keys, p.config.Pages.OpenKeyPages())
+	})
 	p.congestion = newCongestion(p.inbox.ListCongested(), p.state.Publishers)
 	return nil
 }
@@ -126,6 +127,10 @@ func (r *Restorer) State() v4.PartitionState { return r.partition.state }
 
 // Outcomes returns the loader of the outcome log.
 func (r *Restorer) Outcomes() *outcomes.Loader { return r.outcomes }
+
+// LoadKeys reads and indexes the pages of the idempotency keys, which can take seconds. SetChains waits for it or
+// does that itself, and returns its error.
+func (r *Restorer) LoadKeys() { _, _ = r.openKeys() }
 
 // AddSnapshot takes the extension and the unfinished record of a chain that matches the pivot's manifest. It retains neither.
 func (r *Restorer) AddSnapshot(snapshot *v4.Snapshot) {
@@ -149,11 +154,15 @@ func (r *Restorer) AddSnapshot(snapshot *v4.Snapshot) {
 }
 
 // SetChains takes the pivot's manifest and a table with the row of each of its chains. The rows of the chains in
-// unavailable, which maps each to its cause, need only their IDs. The error wraps ErrInvalidSnapshot.
+// unavailable, which maps each to its cause, need only their IDs. The error wraps ErrInvalidSnapshot, or is that of a page.
 func (r *Restorer) SetChains(tree *manifest.Tree, table *rows.Table, unavailable map[protocol.ChainID]error) error {
 	p := r.partition
 	if root := tree.Root(); root != p.header.ManifestRoot || uint64(table.Len()) != root.Count {
 		return fmt.Errorf("%w: the manifest is %v and the table has %d rows, expected %v", ErrInvalidSnapshot, root, table.Len(), p.header.ManifestRoot)
+	}
+	var err error
+	if p.keys, err = r.openKeys(); err != nil {
+		return err
 	}
 	p.manifest, p.chains.table = tree, table
 	p.chains.refusedAtRestore = maps.Clone(unavailable)
