@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
@@ -106,6 +107,29 @@ func TestNetworkLaunchesFromSeparateDirectories(t *testing.T) {
 
 	writeUTF16(t, filepath.Join(network, netdir.KeyringFile), "registrar_key = '"+readTrimmedFile(t, filepath.Join(f.root, "registrar.key"))+"'")
 	requireSuccess(t, "chain open 250001 --network", network, "--owner", requireSuccess(t, "keygen", filepath.Join(f.root, "customer.key")))
+
+	requireFailure(t, "the network has no controller key", "chain freeze 250001 --network", network)
+	controllerPath, proposal := filepath.Join(f.root, "controller.key"), filepath.Join(f.root, "controller.json")
+	controller := requireSuccess(t, "keygen", controllerPath)
+	writeUTF16(t, filepath.Join(network, netdir.KeyringFile), "controller_key = '"+readTrimmedFile(t, controllerPath)+"'")
+	requireFailure(t, "no controller key", "chain freeze 250001 --network", network)
+	requireSuccess(t, "committee propose --recovery-delay 72h --controller-key "+controller+" --network", network, "--output", proposal)
+	require.Contains(t, requireSuccess(t, "committee sign", proposal, "--key", filepath.Join(f.root, "governance.key")), "freeze, recover and close any chain")
+	requireSuccess(t, "committee submit --force --network", network, proposal)
+	requireSuccess(t, "chain freeze 250001 --network", network)
+}
+
+func TestGenesisSetsAProvenControllerKey(t *testing.T) {
+	f, output := newLaunchFixture(t), filepath.Join(t.TempDir(), "network")
+	f.writeAccounts(t, 2, "")
+	arguments, controller := append(f.arguments, "--output", output), requireSuccess(t, "keygen", filepath.Join(f.root, "controller.key"))
+	unproven, _, _ := strings.Cut(controller, ".")
+	requireFailure(t, "the controller key has no proof of possession", "genesis --total 25 --controller-key "+unproven, arguments...)
+	requireSuccess(t, "genesis --total 25 --recovery-delay 72h --controller-key "+controller, arguments...)
+	genesis, err := netdir.ReadGenesis(filepath.Join(output, netdir.GenesisFile))
+	require.NoError(t, err)
+	require.Equal(t, unproven, genesis.Committee.ControllerKey.FormatWithPrefix())
+	require.Equal(t, 72*time.Hour, genesis.Committee.RecoveryDelay)
 }
 
 func TestGenesisNamesBadInputAndWritesNothing(t *testing.T) {

@@ -15,7 +15,7 @@ func newKeygenCommand() *cobra.Command {
 		Use:   "keygen FILE",
 		Short: "Write a new private key to a file and print its public key",
 		Long: "Write a new Ed25519 private key to FILE, with mode 0600, and print its public key. An existing file is never replaced.\n" +
-			"The output is \"" + protocol.PublicKeyPrefix + "\", the key, a full stop and a proof of possession, which governance and registrar keys need.",
+			"The output is \"" + protocol.PublicKeyPrefix + "\", the key, a full stop and a proof of possession, which governance, registrar and controller keys need.",
 		Args: cobra.ExactArgs(1),
 	}
 	showOnly := command.Flags().Bool("show", false, "print the public key of an existing file instead")
