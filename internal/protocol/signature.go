@@ -134,11 +134,21 @@ func (s *ed25519Scheme) verifyWithExpandedKeys(checks []SignatureCheck) bool {
 	return verifier.VerifyBatchOnly(nil)
 }
 
-type ed25519Signer struct{ key ed25519.PrivateKey }
+// ExpandedKey is an Ed25519 private key with its public key. It holds no pointers, so a map of many costs the garbage collector nothing.
+type ExpandedKey struct{ key [ed25519.PrivateKeySize]byte }
+
+// ExpandKey returns the key for a private key seed.
+func ExpandKey(seed [32]byte) ExpandedKey {
+	return ExpandedKey{[ed25519.PrivateKeySize]byte(ed25519.NewKeyFromSeed(seed[:]))}
+}
 
 // NewSigner returns the Ed25519 signer for a private key seed.
-func NewSigner(seed [32]byte) Signer { return ed25519Signer{ed25519.NewKeyFromSeed(seed[:])} }
+func NewSigner(seed [32]byte) Signer { return new(ExpandKey(seed)) }
 
-func (s ed25519Signer) PublicKey() PublicKey { return PublicKey(s.key[ed25519.SeedSize:]) }
+// PublicKey implements Signer.
+func (k *ExpandedKey) PublicKey() PublicKey { return PublicKey(k.key[ed25519.SeedSize:]) }
 
-func (s ed25519Signer) Sign(digest Hash) Signature { return Signature(ed25519.Sign(s.key, digest[:])) }
+// Sign implements Signer.
+func (k *ExpandedKey) Sign(digest Hash) Signature {
+	return Signature(ed25519.Sign(k.key[:], digest[:]))
+}

@@ -18,6 +18,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/ledger/genesis"
 	"github.com/corvane-pay/cairn/internal/ops/netclient"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
+	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -57,8 +58,7 @@ type Target struct {
 	path     string
 	clients  []networkClient
 	keyring  *netdir.Keyring
-	// signers caches a client.Signer per chain, because expanding a key costs as much as signing.
-	signers sync.Map
+	keys     keyCache
 }
 
 // OpenTarget returns the Target of the network directory at path. The caller must close it.
@@ -107,8 +107,8 @@ func (t *Target) selectClient(sender client.ChainID) networkClient {
 }
 
 func (t *Target) findSigner(sender client.ChainID) (client.Signer, error) {
-	if signer, cached := t.signers.Load(sender); cached {
-		return signer.(client.Signer), nil
+	if key, isCached := t.keys.findKey(sender); isCached {
+		return &key, nil
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), ownerLookupTimeout)
 	defer cancel()
@@ -117,14 +117,14 @@ func (t *Target) findSigner(sender client.ChainID) (client.Signer, error) {
 		return nil, err
 	}
 	// If the owner cannot be read, the newest key is the likeliest.
-	signer := key.NewSigner()
+	expanded := protocol.ExpandKey(key)
 	if !cairnv1.ConvertError(err).GetRetryable() {
-		t.signers.Store(sender, signer)
+		t.keys.addKey(sender, expanded)
 	}
-	return signer, nil
+	return &expanded, nil
 }
 
-// expandKeys fills the signer cache, so that a run's first payments cost no more than its last.
+// expandKeys fills the key cache, so that a run's first payments cost no more than its last.
 func (t *Target) expandKeys(senders []client.ChainID) {
 	var workers sync.WaitGroup
 	for chunk := range slices.Chunk(senders, len(senders)/runtime.GOMAXPROCS(0)+1) {
