@@ -54,6 +54,12 @@ type BlockBody interface {
 	Unwrap() (*protocol.Body, *protocol.Summary)
 }
 
+// PayoutBody is a Body of a protocol version with captures and closures.
+type PayoutBody interface {
+	// FindPayout returns what operation id of chain has paid. It reads only that chain's block.
+	FindPayout(chain protocol.ChainID, id protocol.OperationID) (legs []protocol.Leg, found bool)
+}
+
 // UnwrapBatch returns the decoded form of a batch with a BlockBody. The error wraps protocol.ErrInvalidBody.
 func UnwrapBatch(batch *Batch) (*protocol.CertifiedBatch, error) {
 	wrapped, isBlockBody := batch.Body.(BlockBody)

@@ -9,7 +9,7 @@ import (
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 )
 
-// body implements engine.BlockBody.
+// body implements engine.BlockBody and engine.PayoutBody.
 type body struct {
 	batch      *v4.Batch
 	parameters *protocol.Parameters
@@ -90,6 +90,20 @@ func (b *body) IterateOperations(yield func(*protocol.Operation, protocol.Result
 			}
 		}
 	}
+}
+
+func (b *body) FindPayout(chain protocol.ChainID, id protocol.OperationID) ([]protocol.Leg, bool) {
+	blockIndex, found := b.batch.FindBlock(chain)
+	if !found {
+		return nil, false
+	}
+	operations := b.batch.Blocks[blockIndex].Operations
+	for index := range operations {
+		if operations[index].Operation.ID == id {
+			return operations[index].Payout, true
+		}
+	}
+	return nil, false
 }
 
 func (b *body) IterateConsumed(yield func(engine.ConsumedMessage) bool) {

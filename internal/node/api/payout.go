@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
@@ -25,18 +26,46 @@ func (s *Server) newPayoutQueue(ctx context.Context, p *partition) *itemQueue[ex
 	}}
 }
 
+// answerFromRecentBatch reports whether a batch in memory has answered item. Unlike a block proof, that expands and hashes nothing.
+func (p *partition) answerFromRecentBatch(item executedSubmission) bool {
+	batch := p.findRecentBatch(item.result.Outcome.BatchHeight)
+	if batch == nil {
+		return false
+	}
+	body, hasPayouts := batch.Body.(engine.PayoutBody)
+	if !hasPayouts {
+		return false
+	}
+	legs, found := body.FindPayout(item.operation.Chain, item.operation.ID)
+	if found {
+		item.deliverPayout(legs)
+	}
+	return found
+}
+
+func (s executedSubmission) deliverPayout(legs []protocol.Leg) {
+	answer := describeOutcome(s.result)
+	answer.Payout = apiconv.DescribeLegs(legs)
+	s.deliver(answer)
+}
+
 // answerWithPayouts calls fetchBlock for the blocks that the log lacks, until it fails.
 func (p *partition) answerWithPayouts(items []executedSubmission, fetchBlock originFetcher) {
-	p.visitOutcomeBlocks(items, fetchBlock, func(item executedSubmission, block *protocol.Block, fetchErr error) {
-		answer := describeOutcome(item.result)
+	var older []executedSubmission
+	for _, item := range items {
+		if !p.answerFromRecentBatch(item) {
+			older = append(older, item)
+		}
+	}
+	p.visitOutcomeBlocks(older, fetchBlock, func(item executedSubmission, block *protocol.Block, fetchErr error) {
 		if block != nil {
 			isItem := func(executed protocol.ExecutedOperation) bool { return executed.Operation.ID == item.operation.ID }
 			if index := slices.IndexFunc(block.Operations, isItem); index >= 0 {
-				answer.Payout = apiconv.DescribeLegs(block.Operations[index].GetLegs())
-				item.deliver(answer)
+				item.deliverPayout(block.Operations[index].GetLegs())
 				return
 			}
 		}
+		answer := describeOutcome(item.result)
 		answer.Error = cairnv1.NewError(classifyMissingBlock(fetchErr), "operation %s was applied in block %d of chain %d; only that block shows what it has paid: %v",
 			item.operation.ID, answer.BlockHeight, item.operation.Chain, cmp.Or(fetchErr, errNoBlockYet))
 		item.deliver(answer)
