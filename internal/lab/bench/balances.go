@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
+	"io"
+	"math"
 	"slices"
 	"sync/atomic"
 
@@ -16,8 +18,12 @@ import (
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
-// maxAgreedChains is the size of a network above which one validator lists the balances, because the attestations of f+1 take 20 us per chain.
-const maxAgreedChains = 1 << 20
+const (
+	// maxAgreedChains is the size of a network above which one validator lists the balances, because the attestations of f+1 take 20 us per chain.
+	maxAgreedChains = 1 << 20
+	// concurrentRanges is the number of ranges of IDs in which it lists each partition.
+	concurrentRanges = 4
+)
 
 // balanceModel derives every chain's balance from its opening balance and the results
 // that the generator received. Its chains never change, so it needs no lock.
@@ -62,6 +68,23 @@ func (l *balanceListing) addChains(chains []*cairnv1.Chain) {
 	}
 	l.otherChecksum.Add(checksum)
 	l.listedCount.Add(int64(len(chains)))
+}
+
+// listRange adds the chains of partition from first to last.
+func (l *balanceListing) listRange(
+	ctx context.Context, network *client.Client, partition client.PartitionID, first, last uint64, options client.ReadOptions,
+) error {
+	err := network.ListChainsFrom(ctx, partition, client.ChainID(first), options, func(page *cairnv1.ListChainsResponse) error {
+		l.addChains(slices.DeleteFunc(page.Chains, func(chain *cairnv1.Chain) bool { return chain.Id > last }))
+		if page.GetNextChain() > last {
+			return io.EOF
+		}
+		return nil
+	})
+	if err == io.EOF { //nolint:errorlint // A failure of the connection can wrap io.EOF.
+		return nil
+	}
+	return err
 }
 
 func newBalanceModel(opening *balanceListing) (*balanceModel, error) {
@@ -126,15 +149,16 @@ func listBalances(
 	group, ctx := errgroup.WithContext(ctx)
 	for partition, head := range heads {
 		options := client.ReadOptions{MinBatchHeight: client.BatchHeight(head.BatchHeight)}
+		rangeCount := 1
 		if len(accounts) > maxAgreedChains {
-			options.Validator = &validator
+			options.Validator, rangeCount = &validator, concurrentRanges
 		}
-		group.Go(func() error {
-			return network.ListChains(ctx, client.PartitionID(partition), options, func(page *cairnv1.ListChainsResponse) error {
-				listing.addChains(page.Chains)
-				return nil
+		for index := range uint64(rangeCount) {
+			width := math.MaxUint64/uint64(rangeCount) + 1
+			group.Go(func() error {
+				return listing.listRange(ctx, network, client.PartitionID(partition), index*width, (index+1)*width-1, options)
 			})
-		})
+		}
 	}
 	if err := group.Wait(); err != nil {
 		return nil, fmt.Errorf("list balances: %w", err)

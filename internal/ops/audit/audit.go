@@ -30,7 +30,9 @@ const (
 	// maxComparedChains bounds the chain states read from all nodes together, beside one full listing.
 	maxComparedChains  = 12_000_000
 	maxConcurrentCalls = 128
-	historyChunkBytes  = 4 << 20
+	// A partition with defaultMinChainsForRanges genesis chains is listed in concurrentRanges ranges of IDs.
+	concurrentRanges, defaultMinChainsForRanges = 4, 1 << 18
+	historyChunkBytes                           = 4 << 20
 	// prefetchBatchCount is the number of batches per partition that wait for the replay.
 	prefetchBatchCount = 64
 	// tailBatchCount replaces it while the chains of a pruning network are listed.
@@ -73,6 +75,8 @@ type Options struct {
 
 	// saveInterval replaces defaultSaveInterval.
 	saveInterval time.Duration
+	// minChainsForRanges replaces defaultMinChainsForRanges.
+	minChainsForRanges int
 }
 
 // Run audits the network of directory. An error means that the audit could not
@@ -121,6 +125,7 @@ type auditor struct {
 
 func auditSource(ctx context.Context, network source, accounts genesis.Accounts, options Options) (report *Report, err error) {
 	options.saveInterval = cmp.Or(options.saveInterval, defaultSaveInterval)
+	options.minChainsForRanges = cmp.Or(options.minChainsForRanges, defaultMinChainsForRanges)
 	a := &auditor{
 		findings: newFindings(), source: network, options: options, genesis: network.Genesis(), accounts: accounts,
 		callSlots: make(chan struct{}, maxConcurrentCalls),

@@ -166,6 +166,9 @@ func (n *fakeNode) computeChain(id uint64) fakeChain {
 
 // ListChains returns one chain per page.
 func (n *fakeNode) ListChains(_ context.Context, request *cairnv1.ListChainsRequest) (*cairnv1.ListChainsResponse, error) {
+	if request.StartChain > lastChainID {
+		return &cairnv1.ListChainsResponse{Position: buildPosition(n.listHeight)}, nil
+	}
 	id, chain := request.StartChain, n.computeChain(request.StartChain)
 	described := &cairnv1.Chain{
 		Id: id, Height: chain.height, Balance: chain.balance, OutboxMessages: uint64(len(chain.outbox)),

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -70,6 +69,11 @@ func (a *auditor) readState(ctx context.Context) error {
 			p.genesisChains = append(p.genesisChains, Balance{account.ID, account.Balance})
 		}
 	}
+	for _, p := range a.partitions {
+		if len(p.chains) == 0 && len(p.observations) == 0 {
+			p.chains, p.observations = make(map[protocol.ChainID]*chainModel, len(p.genesisChains)), make(map[protocol.ChainID]*observation, len(p.genesisChains))
+		}
+	}
 	prepare := a.startFromState
 	if a.closing != nil {
 		prepare = a.startFromClosing
@@ -89,8 +93,17 @@ func (a *auditor) readState(ctx context.Context) error {
 // listAllChains records the chains of the first host that lists them all, and passes
 // each to visit. A chain is visited again if its host fails later.
 func (p *partition) listAllChains(ctx context.Context, visit func(protocol.ChainID, chainState)) (err error) {
+	rangeCount := uint64(1)
+	if len(p.genesisChains) >= p.options.minChainsForRanges {
+		rangeCount = concurrentRanges
+	}
+	width := protocol.ChainID(math.MaxUint64/rangeCount + 1)
 	for _, candidate := range p.hosts {
-		if err = p.listChains(ctx, candidate.node, 0, math.MaxInt, visit); err == nil {
+		err = p.runCalls(int(rangeCount), func(index int) error {
+			first := protocol.ChainID(index) * width
+			return p.listChains(ctx, candidate.node, first, first+width-1, math.MaxInt, visit)
+		})
+		if err == nil {
 			p.listedHost = candidate.node
 			return nil
 		}
@@ -101,7 +114,13 @@ func (p *partition) listAllChains(ctx context.Context, visit func(protocol.Chain
 // listOtherHosts records the chains of the remaining hosts. Above maxComparedChains,
 // each lists a different range.
 func (p *partition) listOtherHosts(ctx context.Context) {
-	ids := slices.Sorted(maps.Keys(p.observations))
+	pages := slices.SortedFunc(slices.Values(p.listedPages), func(a, b listedPage) int { return cmp.Compare(a.start, b.start) })
+	ids := make([]protocol.ChainID, 0, len(p.observations))
+	for _, page := range pages {
+		if page.name == p.listedHost.Name {
+			ids = append(ids, page.chains...)
+		}
+	}
 	limit := maxComparedChains / len(p.partitions) / len(p.hosts)
 	if limit < len(ids) {
 		p.addLimitation(CheckEqualHashes, StatusPartial, "one node per partition was checked on every chain, and each other on a range of %d", limit)
@@ -116,21 +135,29 @@ func (p *partition) listOtherHosts(ctx context.Context) {
 			if offset := max(0, len(ids)-limit) * index / max(1, len(p.hosts)-1); offset > 0 {
 				start = ids[offset]
 			}
-			_ = p.listChains(ctx, other.node, start, limit, func(protocol.ChainID, chainState) {}) // It reports the node.
+			_ = p.listChains(ctx, other.node, start, math.MaxUint64, limit, func(protocol.ChainID, chainState) {}) // It reports the node.
 		})
 	}
 	listings.Wait()
 }
 
-// listChains records the chains of target from start, until it has at least limit.
-func (p *partition) listChains(ctx context.Context, target *node, start protocol.ChainID, limit int, visit func(protocol.ChainID, chainState)) error {
+// listChains records the chains of target from start, until it has passed last or has at least limit.
+func (p *partition) listChains(
+	ctx context.Context, target *node, start, last protocol.ChainID, limit int, visit func(protocol.ChainID, chainState),
+) error {
 	p.callSlots <- struct{}{}
 	defer func() { <-p.callSlots }()
-	for next := new(uint64(start)); next != nil && limit > 0; {
+	for next := new(uint64(start)); next != nil && *next <= uint64(last) && limit > 0; {
 		callContext, cancel := context.WithTimeout(ctx, callTimeout)
 		page, err := target.Service.ListChains(callContext, &cairnv1.ListChainsRequest{Partition: uint32(p.id), StartChain: *next, Options: p.buildReadOptions()})
 		cancel()
+		if err == nil && len(page.Chains) == 0 && page.NextChain != nil {
+			err = errors.New("page is empty and is not the last")
+		}
 		if err == nil {
+			if end := slices.IndexFunc(page.Chains, func(chain *cairnv1.Chain) bool { return chain.Id > uint64(last) }); end >= 0 {
+				page.Chains, page.NextChain = page.Chains[:end], new(page.Chains[end].Id)
+			}
 			err = p.recordPage(target, protocol.ChainID(*next), page, visit)
 		}
 		if err != nil {
@@ -143,9 +170,6 @@ func (p *partition) listChains(ctx context.Context, target *node, start protocol
 }
 
 func (p *partition) recordPage(target *node, start protocol.ChainID, page *cairnv1.ListChainsResponse, visit func(protocol.ChainID, chainState)) error {
-	if len(page.Chains) == 0 && page.NextChain != nil {
-		return errors.New("page is empty and is not the last")
-	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.latestTimestamp = max(p.latestTimestamp, protocol.Timestamp(page.Position.GetTimestampMs()))
@@ -179,31 +203,36 @@ type listedPage struct {
 
 // checkPagesAreComplete checks that each page lists every chain in its range that existed at its batch. It must follow the replay.
 func (p *partition) checkPagesAreComplete() {
-	existsFrom := map[protocol.ChainID]protocol.BatchHeight{}
+	type existingChain struct {
+		id   protocol.ChainID
+		from protocol.BatchHeight
+	}
+	existing := make([]existingChain, 0, len(p.genesisChains))
+	for _, account := range p.genesisChains {
+		existing = append(existing, existingChain{id: account.Chain})
+	}
 	for id, chain := range p.chains {
 		if chain.height > chain.startHeight {
-			existsFrom[id] = chain.firstBatchHeight
+			existing = append(existing, existingChain{id, chain.firstBatchHeight})
 		}
 	}
 	for id, observed := range p.observations {
 		for ; observed != nil; observed = observed.previous {
-			if height, found := existsFrom[id]; observed.height > 0 && (!found || observed.first.batchHeight < height) {
-				existsFrom[id] = observed.first.batchHeight
+			if observed.height > 0 {
+				existing = append(existing, existingChain{id, observed.first.batchHeight})
 			}
 		}
 	}
-	for _, account := range p.genesisChains {
-		existsFrom[account.Chain] = 0
-	}
-	ids := slices.Sorted(maps.Keys(existsFrom))
+	slices.SortFunc(existing, func(a, b existingChain) int { return cmp.Or(cmp.Compare(a.id, b.id), cmp.Compare(a.from, b.from)) })
+	existing = slices.CompactFunc(existing, func(a, b existingChain) bool { return a.id == b.id })
 	for _, page := range p.listedPages {
-		index, _ := slices.BinarySearch(ids, page.start)
-		for _, id := range ids[index:] {
-			if page.next != nil && uint64(id) >= *page.next {
+		index, _ := slices.BinarySearchFunc(existing, page.start, func(chain existingChain, id protocol.ChainID) int { return cmp.Compare(chain.id, id) })
+		for _, chain := range existing[index:] {
+			if page.next != nil && uint64(chain.id) >= *page.next {
 				break
 			}
-			if _, isListed := slices.BinarySearch(page.chains, id); !isListed && existsFrom[id] <= page.batchHeight {
-				p.addViolation(CheckEqualHashes, "%s does not list chain %d at batch %d, although it exists at batch %d", page.name, id, page.batchHeight, existsFrom[id])
+			if _, isListed := slices.BinarySearch(page.chains, chain.id); !isListed && chain.from <= page.batchHeight {
+				p.addViolation(CheckEqualHashes, "%s does not list chain %d at batch %d, although it exists at batch %d", page.name, chain.id, page.batchHeight, chain.from)
 			}
 		}
 	}

@@ -20,6 +20,7 @@ func TestDetectsAnOmittedChainThatIsNotInGenesis(t *testing.T) {
 	for name, options := range map[string]Options{
 		"genesis":        {},
 		"state":          {StateOnly: true},
+		"ranges of IDs":  {StateOnly: true, minChainsForRanges: 1},
 		"early closing":  {SincePath: newFixtureWithLateChains().saveClosing(t, "", 1500)},
 		"latest closing": {SincePath: newFixtureWithLateChains().saveClosing(t, "", 2500)},
 	} {
@@ -36,7 +37,7 @@ func TestDetectsAnOmittedChainThatIsNotInGenesis(t *testing.T) {
 }
 
 func TestListingBeforeTheFirstBlockOfAChainIsComplete(t *testing.T) {
-	for _, options := range []Options{{}, {SincePath: newFixtureWithLateChains().saveClosing(t, "", 2500)}} {
+	for _, options := range []Options{{}, {minChainsForRanges: 1}, {SincePath: newFixtureWithLateChains().saveClosing(t, "", 2500)}} {
 		f := newFixtureWithLateChains()
 		f.options, f.nodes[2].statusHeight, f.nodes[2].listHeight = options, 1, 1
 		f.requireCleanAudit(t)
