@@ -37,6 +37,8 @@ type Status struct {
 	// IntactRanges holds the batches that count as a copy of history. MissingRanges
 	// holds those that the log must have and cannot read. The rest are not verified yet.
 	IntactRanges, MissingRanges protocol.BatchRanges
+	// UnverifiedRanges holds the batches of the log whose checksums or votes have yet to be checked.
+	UnverifiedRanges protocol.BatchRanges
 	// ConfirmedRanges holds the batches that were read back from a history store.
 	ConfirmedRanges protocol.BatchRanges
 	// ArchiveCount is the number of configured archives.
@@ -101,6 +103,8 @@ func (r *Replica) publishStatus() {
 	status.IntactRanges, status.MissingRanges = r.listLogRanges()
 	if r.config.Archive && r.isTipInRetiredEpoch() || r.fork.isRefuted {
 		status.IntactRanges = nil
+	} else {
+		status.UnverifiedRanges = r.refiller.storedVotes.getIntegrity().Unverified
 	}
 	status.StoredHeight, status.ArchiveCount = r.findStoredHeight(), r.retention.archiveCount
 	if r.config.History != nil {

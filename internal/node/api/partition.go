@@ -208,13 +208,13 @@ func (p *partition) checkCertificate(certificate *protocol.Certificate) error {
 	return nil
 }
 
-// isInEarlierTail reports whether header precedes the trust root, and is in the replay tail or in an intact range that reaches it.
+// isInEarlierTail reports whether header precedes the trust root, and is in the replay tail or in a stored range that reaches it.
 // Parent hashes link such a batch to the applied one, so earlier committees vouch only for its votes.
 func (p *partition) isInEarlierTail(header *protocol.Header) bool {
 	if p.loadEarlierVerifier == nil || !p.verifier.IsBeforeTrustRoot(header.Epoch) {
 		return false
 	}
 	status := p.replica.Status()
-	return status.Applied != nil &&
-		status.IntactRanges.FindFirstAbsent(header.Height) >= min(status.Applied.Header.ReplayFrom, status.Applied.Header.Height)
+	stored := status.IntactRanges.Union(status.UnverifiedRanges)
+	return status.Applied != nil && stored.FindFirstAbsent(header.Height) >= min(status.Applied.Header.ReplayFrom, status.Applied.Header.Height)
 }
