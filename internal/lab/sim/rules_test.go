@@ -59,6 +59,18 @@ func TestLeaderCannotForgeAControlOrAResolution(t *testing.T) {
 	}
 }
 
+// The Byzantine members are in the half that checks every signature, so they make a quorum with the other half.
+func TestSplitChecksCoverTheSignaturesOfAccountRules(t *testing.T) {
+	t.Parallel()
+	for half := range protocol.Half(protocol.HalfCount) {
+		report := runForgeryScenario(t, uint64(half), 4, func(chosen *scenario) {
+			enableAccountRules(chosen)
+			chosen.byzantineHalf = &half
+		})
+		require.Positive(t, report.Counters[eventLockWithoutHalf], "half %d", half)
+	}
+}
+
 // executeOn submits operation with the signature of key to n, and returns the answer.
 func (s *simulation) executeOn(n *node, key signer, operation protocol.Operation) (signed *protocol.Operation, result replica.Result) {
 	operation.ID = s.drawOperationID()

@@ -57,6 +57,9 @@ func (s *simulation) startRulesWorkload() {
 	}
 	s.repeatUntilHealed(maxOperationGap/2, func() {
 		operation := generator.DrawOperation(s.drawOperationID())
+		for s.scenario.excludesHalf(protocol.GetOperationHalf(operation.ComputeDigest(s.network.ID))) {
+			operation = generator.DrawOperation(s.drawOperationID())
+		}
 		key := s.drawSigner(&operation)
 		if operation.Kind.IsSignedByResolver() {
 			key = signer(generator.DrawResolver(&operation))
