@@ -1,6 +1,7 @@
 package account_test
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -43,7 +44,7 @@ func (c *testChain) executeOperation(operation protocol.Operation) (decision acc
 	return decision, err
 }
 
-func (c *testChain) requireResult(t *testing.T, expected protocol.Result, operation protocol.Operation) account.Decision {
+func (c *testChain) requireResult(t testing.TB, expected protocol.Result, operation protocol.Operation) account.Decision {
 	decision, err := c.executeOperation(operation)
 	require.NoError(t, err)
 	require.Equal(t, expected, decision.Result)
@@ -158,5 +159,46 @@ func TestImpossiblePaymentIsReportedAsForged(t *testing.T) {
 		c := newTestChain(kind)
 		_, _, err := c.DecideMessage(&c.context, &v4.Message{Message: message})
 		require.ErrorIs(t, err, account.ErrForgedMessage)
+	}
+}
+
+// BenchmarkBusyPayer has blocks of 50 new holds and 50 captures on one chain that keeps many holds open.
+func BenchmarkBusyPayer(b *testing.B) {
+	const blockHoldCount = 50
+	for _, openCount := range []int{600, 10_000} {
+		b.Run(fmt.Sprint(openCount), func(b *testing.B) {
+			c := newTestChain(protocol.ChainAccount)
+			c.Balance = math.MaxUint64
+			c.requireResult(b, protocol.ResultApplied, protocol.Operation{
+				Kind: protocol.OperationSetQuota, Quota: &protocol.Quota{HoldBytes: protocol.MaxHoldBytes, UnpaidBytesPerHour: 1 << 40},
+			})
+			var ids []protocol.OperationID
+			applyOperation := func(operation protocol.Operation) protocol.OperationID {
+				c.context.Timestamp++
+				operation.Chain, operation.ID = c.Chain, protocol.ComposeOperationID(c.context.Timestamp, [16]byte{})
+				var decision account.Decision
+				if err := c.DecideOperation(&c.context, &operation, &decision); err != nil || decision.Result != protocol.ResultApplied {
+					b.Fatal(decision.Result, err)
+				}
+				c.ApplyOperation(&c.context, &operation, &decision)
+				return operation.ID
+			}
+			addHolds := func(count int) {
+				terms := &protocol.HoldTerms{Deadline: c.context.Timestamp.Add(24 * time.Hour)}
+				for range count {
+					ids = append(ids, applyOperation(protocol.Operation{Kind: protocol.OperationCreateHold, Legs: []protocol.Leg{{Amount: 1}}, Owner: ownerKey, Hold: terms}))
+				}
+			}
+			addHolds(openCount)
+			for b.Loop() {
+				c.StartOperations(&c.context)
+				addHolds(blockHoldCount)
+				for _, id := range ids[:blockHoldCount] {
+					applyOperation(protocol.Operation{Kind: protocol.OperationCaptureHold, Hold: &protocol.HoldTerms{ID: id}})
+				}
+				ids = ids[blockHoldCount:]
+				c.FinishInputs()
+			}
+		})
 	}
 }
