@@ -17,7 +17,13 @@ has stopped a chain derives everything else from its block, and a replay has onl
 | One map per partition | A stopped chain's holds would still be known, but a replay could not compute the available balance. |
 | **A sorted list in the extension** | Saves, rejoin, repair and state proofs needed no change, and a client verifies a chain's holds with its state. Each change rehashes the list, so it needs a quota: 64 KiB, which the registrar can raise to 1 MiB. |
 
-The held amount is not stored. It depends on the time, so a reader has to scan the list anyway.
+The held amount is not certified, because it depends on the time. At first each operation summed and copied the list. Now the totals are kept in memory, and a
+block copies and hashes the list once. `BenchmarkBusyPayer` has blocks of 50 holds and 50 captures, in three runs each:
+
+| Open holds | Before, ms per block | After |
+|---|---|---|
+| 600 | 0.42 to 0.46 | 0.11 |
+| 10,000 | 12.7 to 14.6 | 1.3 |
 
 Only a block with operations drops expired holds and completes a recovery. So a credit or a checkpoint never changes more than it did before.
 

@@ -39,18 +39,23 @@ var accountRuleMutations = []mutation{
 	},
 	{
 		"held money is spent",
-		Substitution{accountDirectory, `d\.Balance-d\.GetDetails\(source\)\.Holds\.SumAmounts\(\)`, `d.Balance`},
+		Substitution{accountDirectory, `d\.Balance-d\.GetDetails\(source\)\.holdTotals\.amount`, `d.Balance`},
 		simulatorDirectory, "TestSeedsWithAccountRules", `it spends held money`,
 	},
 	{
 		"a resolved hold stays open",
-		Substitution{accountDirectory, `details\.Holds = details\.Holds\.Remove\(operation\.Hold\.ID\)`, `_ = details`},
+		Substitution{accountDirectory, `d\.removeHold\(context\.Source, operation\.Hold\.ID\)`, ``},
 		simulatorDirectory, "TestEachOf5000RacesOfCaptureVoidAndExpiryHasOneWinner", `already resolved or has expired`,
 	},
 	{
 		"an expired hold stays open",
-		Substitution{accountDirectory, `len\(open\) < len\(details\.Holds\)`, `false`},
+		Substitution{accountDirectory, `if details\.hasExpiredHolds\(context\.Timestamp\)`, `if false`},
 		simulatorDirectory, "TestEachOf5000RacesOfCaptureVoidAndExpiryHasOneWinner", `already resolved or has expired`,
+	},
+	{
+		"a proposal that loses changes the holds",
+		Substitution{accountDirectory, `details\.Holds, d\.ownsHolds = slices\.Clone\(details\.Holds\), true`, ``},
+		partitionDirectory, "TestRandomHistoriesWithAccountRulesMatchTheModel", `hold|nil pointer|state hash`,
 	},
 	{
 		"a voter trusts a payout",

@@ -32,7 +32,7 @@ func newAccountVersion(state *chainState, row *v4.Row, details *account.Details)
 }
 
 func (a *accountVersion) State() engine.AccountState {
-	return account.DescribeState(&a.draft.State, &a.details.Extension, a.timestamp)
+	return a.details.DescribeState(&a.draft.State, a.timestamp)
 }
 
 func (a *accountVersion) FindOutcome(id protocol.OperationID) (engine.Outcome, bool, error) {
@@ -249,7 +249,7 @@ func (r *reader) PeekAccounts(ids []protocol.ChainID, heads []engine.AccountHead
 	r.state.mutex.RUnlock()
 	for index := range ids {
 		if row, head := &rows[index], &heads[index]; head.Err == nil {
-			head.State = account.DescribeState(&row.State, &details[index].Extension, certificate.Header.Timestamp)
+			head.State = details[index].DescribeState(&row.State, certificate.Header.Timestamp)
 			head.Height, head.BatchHeight = row.Height, row.BatchHeight
 		}
 	}

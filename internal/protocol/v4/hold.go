@@ -11,6 +11,9 @@ import (
 // The parts of CountHoldBytes.
 const holdFixedBytes, holdLegBytes = 64, 33
 
+// typicalHoldBytes only chooses the capacity of a buffer.
+const typicalHoldBytes = 80
+
 // Hold is money that its chain has reserved for Legs. It is immutable, and aliases no input.
 type Hold struct {
 	Legs []protocol.Leg
@@ -47,56 +50,20 @@ func CountHoldBytes(legs []protocol.Leg) uint64 {
 	return uint64(size)
 }
 
-// Holds is the holds of one chain, in ascending order of ID. No method modifies it.
+// Holds is the holds of one chain, in ascending order of ID.
 type Holds []*Hold
 
-func (h Holds) search(id protocol.OperationID) (index int, found bool) {
+// Search returns the index at which h has, or would have, the hold with id.
+func (h Holds) Search(id protocol.OperationID) (index int, found bool) {
 	return slices.BinarySearchFunc(h, id, func(hold *Hold, id protocol.OperationID) int { return bytes.Compare(hold.ID[:], id[:]) })
 }
 
 // Find returns the hold with id, or nil.
 func (h Holds) Find(id protocol.OperationID) *Hold {
-	if index, found := h.search(id); found {
+	if index, found := h.Search(id); found {
 		return h[index]
 	}
 	return nil
-}
-
-// Insert returns h with hold, whose ID h must lack.
-func (h Holds) Insert(hold *Hold) Holds {
-	index, _ := h.search(hold.ID)
-	return slices.Concat(h[:index], Holds{hold}, h[index:])
-}
-
-// Remove returns h without the hold with id, which h must have.
-func (h Holds) Remove(id protocol.OperationID) Holds {
-	index, _ := h.search(id)
-	return slices.Concat(h[:index], h[index+1:])
-}
-
-// SelectOpen returns the holds that have not expired at batch time now.
-func (h Holds) SelectOpen(now protocol.Timestamp) Holds {
-	hasExpired := func(hold *Hold) bool { return hold.Deadline < now }
-	if !slices.ContainsFunc(h, hasExpired) {
-		return h
-	}
-	return slices.DeleteFunc(slices.Clone(h), hasExpired)
-}
-
-// SumAmounts returns the amount that h reserves, which is at most its chain's balance.
-func (h Holds) SumAmounts() (total protocol.Amount) {
-	for _, hold := range h {
-		total += hold.SumLegs()
-	}
-	return total
-}
-
-// CountBytes returns the total of CountHoldBytes.
-func (h Holds) CountBytes() (size uint64) {
-	for _, hold := range h {
-		size += CountHoldBytes(hold.Legs)
-	}
-	return size
 }
 
 func (h Holds) appendTo(buffer []byte) []byte {
@@ -116,7 +83,7 @@ func readHolds(reader *codec.Reader) (holds Holds) {
 		reader.ReadFixed(hold.Resolver[:])
 		hold.Legs = codec.ReadList[protocol.Leg](reader, protocol.MaxHoldLegs)
 		hold.copyReferences()
-		if index, _ := holds.search(hold.ID); index != len(holds) {
+		if index, _ := holds.Search(hold.ID); index != len(holds) {
 			reader.Failf("hold %s is out of order", hold.ID)
 		}
 		holds = append(holds, hold)

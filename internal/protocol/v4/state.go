@@ -2,6 +2,7 @@ package v4
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
@@ -156,7 +157,7 @@ func (e *Extension) ComputeHash() Hash {
 	if e.IsZero() {
 		return Hash{}
 	}
-	return merkle.ComputeHash(e.AppendTo(append(make([]byte, 0, 256), tagExtension)))
+	return merkle.ComputeHash(e.AppendTo(append(slices.Grow(make([]byte, 0, 256), (1+len(e.Holds))*typicalHoldBytes), tagExtension)))
 }
 
 // AppendTo implements codec.Encoder.

@@ -34,7 +34,6 @@ func (d *Details) clearRecovery() { d.RecoveryTime, d.RecoveredOwner = 0, protoc
 // closeChain ends the holds too. Otherwise an owner could keep money from the sweep with a hold that nobody resolves.
 func (d *Draft) closeChain(source Source) {
 	d.Status, d.Balance = v4.StatusClosed, 0
-	details := d.editDetails(source)
-	details.Holds = nil
-	details.clearRecovery()
+	d.setHolds(source, nil)
+	d.editDetails(source).clearRecovery()
 }

@@ -13,12 +13,13 @@ import (
 type Details struct {
 	v4.Extension
 	// RecordMap has the root Extension.Records.
-	RecordMap merkle.Map
+	RecordMap  merkle.Map
+	holdTotals holdTotals
 }
 
 // NewDetails returns the details of a chain whose record pages are in pages.
 func NewDetails(extension *v4.Extension, pages merkle.PageSource) *Details {
-	return &Details{Extension: *extension, RecordMap: merkle.OpenMap(v4.RecordsLayout, extension.Records, pages)}
+	return &Details{Extension: *extension, RecordMap: merkle.OpenMap(v4.RecordsLayout, extension.Records, pages), holdTotals: sumHolds(extension.Holds)}
 }
 
 // Source supplies what a row does not hold.
@@ -48,6 +49,8 @@ type Draft struct {
 	v4.Row
 	// changed is nil until an input changes the details.
 	changed *Details
+	// ownsHolds reports that no other version shares the memory of changed.Holds.
+	ownsHolds bool
 }
 
 // NewAbsentRow returns the version of a chain that has no row. The admin chain is open before its first block.
@@ -98,8 +101,8 @@ func (d *Draft) editDetails(source Source) *Details {
 // previous one: expired holds end, and a due recovery replaces the owner. So no timer exists, and an idle chain needs no block.
 func (d *Draft) StartOperations(context *Context) {
 	details := d.GetDetails(context.Source)
-	if open := details.Holds.SelectOpen(context.Timestamp); len(open) < len(details.Holds) {
-		d.editDetails(context.Source).Holds = open
+	if details.hasExpiredHolds(context.Timestamp) {
+		d.setHolds(context.Source, details.listOpenHolds(context.Timestamp))
 	}
 	if details.IsRecoveryDue(context.Timestamp) {
 		d.Owner = details.RecoveredOwner
@@ -111,6 +114,7 @@ func (d *Draft) StartOperations(context *Context) {
 func (d *Draft) FinishInputs() {
 	if d.changed != nil {
 		d.changed.Records = d.changed.RecordMap.Root()
+		d.changed.holdTotals, d.ownsHolds = sumHolds(d.changed.Holds), false
 		d.ExtensionHash = d.changed.ComputeHash()
 	}
 }

@@ -16,7 +16,7 @@ func (d *Draft) findHold(source Source, operation *protocol.Operation) *v4.Hold 
 
 // canSpend reports whether the money that no hold reserves covers legs.
 func (d *Draft) canSpend(source Source, legs []protocol.Leg) bool {
-	return protocol.SumLegs(legs) <= d.Balance-d.GetDetails(source).Holds.SumAmounts()
+	return protocol.SumLegs(legs) <= d.Balance-d.GetDetails(source).holdTotals.amount
 }
 
 func (d *Draft) evaluateNewHold(context *Context, operation *protocol.Operation) protocol.Result {
@@ -25,7 +25,7 @@ func (d *Draft) evaluateNewHold(context *Context, operation *protocol.Operation)
 		return protocol.ResultHoldExpired
 	case !d.canSpend(context.Source, operation.Legs):
 		return protocol.ResultInsufficientFunds
-	case details.Holds.CountBytes()+v4.CountHoldBytes(operation.Legs) > details.Quota.FillDefaults().HoldBytes:
+	case details.holdTotals.bytes+v4.CountHoldBytes(operation.Legs) > details.Quota.FillDefaults().HoldBytes:
 		return protocol.ResultQuotaExceeded
 	}
 	return protocol.ResultApplied

@@ -234,8 +234,9 @@ func (d *Draft) ApplyOperation(context *Context, operation *protocol.Operation, 
 		d.Balance -= protocol.SumLegs(operation.Legs)
 	case protocol.OperationCaptureHold, protocol.OperationVoidHold:
 		d.Balance -= protocol.SumLegs(decision.Payout)
-		details := d.editDetails(context.Source)
-		details.Holds = details.Holds.Remove(operation.Hold.ID)
+		d.removeHold(context.Source, operation.Hold.ID)
+	case protocol.OperationCreateHold:
+		d.addHold(context.Source, v4.NewHold(operation))
 	case protocol.OperationFreeze:
 		d.Status = v4.StatusFrozen
 	case protocol.OperationUnfreeze:
@@ -256,8 +257,6 @@ func (d *Details) applyOperation(operation *protocol.Operation, decision *Decisi
 	switch operation.Kind {
 	case protocol.OperationSetRecord, protocol.OperationDeleteRecord:
 		d.RecordMap = decision.records
-	case protocol.OperationCreateHold:
-		d.Holds = d.Holds.Insert(v4.NewHold(operation))
 	case protocol.OperationRecoverOwner:
 		d.RecoveryTime, d.RecoveredOwner = decision.RecoveryTime, operation.Owner
 	case protocol.OperationCancelRecovery:

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/engine"
-	"github.com/corvane-pay/cairn/internal/ledger/v4/account"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/outcomes"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/partition"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -247,7 +246,7 @@ func (n *testNetwork) settlePayments() {
 				require.Equal(n.t, expected.height, row.Height)
 				require.ElementsMatch(n.t, expected.subscribers, details.Subscribers)
 				require.Len(n.t, expected.records, int(details.Records.Count))
-				n.compareRules(&expected.modelRules, account.DescribeState(&row.State, &details.Extension, n.now))
+				n.compareRules(&expected.modelRules, details.DescribeState(&row.State, n.now))
 			}
 		}
 	}
