@@ -46,6 +46,15 @@ func (t Tuning) Set(key, value string) {
 	Tuning(table).Set(remainder, value)
 }
 
+// SetDefault is Set, unless key has a value.
+func (t Tuning) SetDefault(key, value string) {
+	isSet := false
+	t.visitValues("", func(name string, _ any) { isSet = isSet || name == key })
+	if !isSet {
+		t.Set(key, value)
+	}
+}
+
 // TuningKey binds a dotted key of the [tuning] section to an option.
 type TuningKey struct {
 	Name string

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -49,6 +51,9 @@ func newBenchRejoinCommand() *cobra.Command {
 			if err := options.Validate(spec.Validators, spec.Archives); err != nil {
 				return err
 			}
+		}
+		if options.MeasureReplay {
+			spec.Config.Testing.InternalOptions.SetDefault("replica.max_archive_lag_batches", strconv.Itoa(math.MaxInt32))
 		}
 		if *plotDirectory != "" {
 			if err := os.MkdirAll(*plotDirectory, config.DirectoryMode); err != nil {

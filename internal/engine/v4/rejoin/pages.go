@@ -93,7 +93,8 @@ func (f *pageFetcher) listUnreferenced() (keys []storage.Key) {
 
 // planUnits returns the units that fetch roots. With mayBeLocal, those that the store lists are looked for there first.
 func (f *pageFetcher) planUnits(roots []durable.MapRoot, mayBeLocal bool) []*unit {
-	var branches, subtrees, local []item
+	var branches, local []item
+	subtrees := make([]item, 0, len(roots))
 	for _, root := range roots {
 		planned := item{kind: itemSubtree, root: root, estimatedBytes: int(root.Ref.Bytes)}
 		_, isLocal := f.findLocalKey(f.store.LocatePage(root.ID, root.Ref))
@@ -137,15 +138,25 @@ type verifiedPages struct {
 	doneBytes uint64
 }
 
+// countPages sizes the slices of verifyAnswers. The limit keeps empty pages from costing more memory than usual ones.
+func countPages(answers [][]byte) (count int) {
+	const limit = 1 << 13
+	for _, answer := range answers {
+		for reader := codec.NewReader(answer); reader.Remaining() > 0 && reader.Err() == nil && count < limit; count++ {
+			reader.ReadBytes(len(answer))
+		}
+	}
+	return count
+}
+
 // verifyAnswers hashes the leaves of all answers together, because they are nearly all of the bytes.
 func (f *pageFetcher) verifyAnswers(items []item, answers [][]byte) (result verifiedPages) {
 	type walkedAnswer struct {
 		pageEnd, leafEnd int
 		children         []merkle.Ref
 	}
-	var pages []storage.Item
-	var leaves [][]byte
-	var expected []merkle.Hash
+	pageCount := countPages(answers)
+	pages, leaves, expected := make([]storage.Item, 0, pageCount), make([][]byte, 0, pageCount), make([]merkle.Hash, 0, pageCount)
 	walked := make([]walkedAnswer, len(answers))
 	result.failures = make([]error, len(answers))
 	for index, answer := range answers {
@@ -164,6 +175,7 @@ func (f *pageFetcher) verifyAnswers(items []item, answers [][]byte) (result veri
 	hashes := make([]merkle.Hash, len(leaves))
 	multihash.ComputeDigests(hashes, leaves)
 	var previous walkedAnswer
+	result.pages = pages[:0]
 	for index, current := range walked {
 		if result.failures[index] == nil && !slices.Equal(hashes[previous.leafEnd:current.leafEnd], expected[previous.leafEnd:current.leafEnd]) {
 			result.failures[index] = fmt.Errorf("%w: a leaf has another hash", merkle.ErrInvalidPage)
