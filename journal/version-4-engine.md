@@ -115,8 +115,5 @@ So execution and saves take 5.4 us, against a goal of 7. If they took nothing, a
 ## Open
 
 - The gate is [missed by 4.5 us per payment](voter-gate.md#result).
-- A damaged page of the inbox stops the partition when it is needed, and the next start restores from peers. The scrub only reports it.
-- `ReadCheckpoint` reads the store on the event loop if the checkpoint is older than the pending savepoints. The last step of a repair
-  and the second execution of a batch can read record pages there.
+- Storage: see [known issues](../docs/known-issues.md).
 - A read of a chain counts its undelivered messages one by one. Admission stops at 257.
-- Merges are not paced.
