@@ -1,8 +1,10 @@
 package protocol
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 )
@@ -64,6 +66,22 @@ func (r *EpochRecord) ValidateKeys() error {
 	return nil
 }
 
+// validResolvers has recent keys that have passed Validate, by their first bits.
+var validResolvers [1 << 15]atomic.Pointer[PublicKey]
+
+// validateResolver is Validate for a key that many holds name, such as a merchant's.
+func validateResolver(key PublicKey) error {
+	slot := &validResolvers[int(binary.LittleEndian.Uint16(key[:]))%len(validResolvers)]
+	if known := slot.Load(); known != nil && *known == key {
+		return nil
+	}
+	err := key.Validate()
+	if err == nil {
+		slot.Store(new(key))
+	}
+	return err
+}
+
 // ValidateKeys checks the keys to which o gives authority. Each costs about as much as a signature check.
 func (o *Operation) ValidateKeys() error {
 	switch o.Kind {
@@ -72,7 +90,7 @@ func (o *Operation) ValidateKeys() error {
 			return fmt.Errorf("owner %w", err)
 		}
 	case OperationCreateHold:
-		if err := o.Owner.Validate(); err != nil {
+		if err := validateResolver(o.Owner); err != nil {
 			return fmt.Errorf("resolver %w", err)
 		}
 	case OperationChangeCommittee:

@@ -77,3 +77,15 @@ func BenchmarkValidateKey(b *testing.B) {
 		require.NoError(b, key.Validate())
 	}
 }
+
+func TestValidResolverDoesNotValidateAKeyWithTheSameStart(t *testing.T) {
+	valid := protocoltest.DeriveKey(1)
+	mistyped := valid
+	for mistyped.Validate() == nil {
+		mistyped[16]++
+	}
+	for range 2 {
+		require.NoError(t, (&protocol.Operation{Kind: protocol.OperationCreateHold, Owner: valid}).ValidateKeys())
+		require.ErrorContains(t, (&protocol.Operation{Kind: protocol.OperationCreateHold, Owner: mistyped}).ValidateKeys(), "typing error")
+	}
+}
