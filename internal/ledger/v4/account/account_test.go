@@ -3,12 +3,14 @@ package account_test
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/ledger/v4/account"
+	"github.com/corvane-pay/cairn/internal/ledger/v4/idempotency"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
@@ -117,6 +119,23 @@ func TestResolverCannotBlockTheOwnerWithDeclinedCaptures(t *testing.T) {
 	c.requireResult(t, protocol.ResultApplied, protocol.Operation{Kind: protocol.OperationChangeOwner, Owner: ownerKey})
 	capture.Hold.Amounts = nil
 	c.requireResult(t, protocol.ResultApplied, capture)
+}
+
+func TestRefusedRepeatNamesTheAppliedPayment(t *testing.T) {
+	c := newTestChain(protocol.ChainAccount)
+	table, err := idempotency.Open(merkle.Ref{}, nil)
+	require.NoError(t, err)
+	c.context.Keys = new(idempotency.Checker)
+	c.context.Keys.Reset(table, c.context.Timestamp)
+	c.requireResult(t, protocol.ResultApplied, protocol.Operation{Kind: protocol.OperationSetQuota, Quota: &protocol.Quota{UnpaidBytesPerHour: 1}})
+	payroll := protocol.Operation{
+		Chain: c.Chain, Kind: protocol.OperationTransfer, Legs: slices.Repeat([]protocol.Leg{{Amount: 1}}, 100),
+		Idempotency: &protocol.Idempotency{Key: []byte("payroll"), Lifetime: time.Hour},
+	}
+	c.requireResult(t, protocol.ResultApplied, payroll)
+	err = c.CheckAdmission(&c.context, &payroll)
+	require.ErrorIs(t, err, account.ErrQuotaExceeded)
+	require.ErrorContains(t, err, c.HighestID.String()+" with this idempotency key has been applied")
 }
 
 func TestChainHasAtMost64Subscribers(t *testing.T) {

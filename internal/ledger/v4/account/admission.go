@@ -17,5 +17,8 @@ func (d *Draft) CheckAdmission(context *Context, operation *protocol.Operation) 
 		d.evaluateOperation(context, operation, &decision)
 	}
 	_, err := d.meterUnpaidBytes(context, operation, decision.Result)
+	if err != nil && decision.Result == protocol.ResultRepeated {
+		return fmt.Errorf("operation %s with this idempotency key has been applied, but its repeat cannot be certified: %w", decision.FirstID, err)
+	}
 	return err
 }
