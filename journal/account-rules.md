@@ -74,7 +74,8 @@ repeat's first ID, and the rules take those from a certified block. The tests re
 - **A frozen owner cannot cancel a recovery.** That is how a stolen key is replaced. It gives the controller nothing that a closure does not.
 - **A repeat precedes every other result,** so a retry after a freeze, or after the money is spent, still finds the first payment.
 - **A declined capture counts against the payer's unpaid bytes, without the allowance of small operations.** So a resolver can neither fill history nor block the owner's key change.
-- **Voters check only that a resolver key has no small order.** The full check costs about as much as a signature, and would run in the serial execution of each hold. Admission does it.
+- **Voters check only that a resolver key has no small order.** The full check costs about as much as a signature, and would run in the serial execution of each hold. Admission does it,
+  and remembers recent valid keys: in one profile of a network with a third of its payments held, that check was 7% of the nodes' CPU time without the cache.
 
 ## Cost
 
@@ -95,6 +96,7 @@ with 297 bytes of body and 2.6 allocations. That is 0.18 cores at 30,000 payment
 ## Bugs found
 
 - A leader counted a capture's size without its payout, which can be 30 times larger. Captures of the largest holds could have made a body above 16 MiB. Found by reading.
+- The mempool charged a freeze and a capture to the chain's own share, so an owner that flooded its chain kept both out. A review measured that. Each now has its own share.
 - A faster parser of outcomes, written at the same time, did not know `first_id`, and stopped every restore whose log had a repeat. The simulator found it on most seeds.
 
 After that, 1,200 simulator runs with the rules passed (600 seeds, with and without a forging leader). Of the 5,000 races, captures won 1,790, voids 1,860 and expiry 1,350.

@@ -48,7 +48,8 @@ func (p *Pool) admitOperation(operation *protocol.Operation, from *source, waite
 		}
 		return Result{}, false
 	}
-	pending := p.chains[operation.Chain]
+	share := computeShareID(operation)
+	pending := p.shares[share]
 	isExcess := pending.count >= chainShareOperations || pending.bytes >= chainShareBytes
 	if err := p.checkCapacity(from, isExcess); err != nil {
 		return Result{Err: err}, true
@@ -57,7 +58,7 @@ func (p *Pool) admitOperation(operation *protocol.Operation, from *source, waite
 	if isDecided {
 		return result, true
 	}
-	offered := &entry{Request: request, source: from, waiters: waiters, arrivalTime: p.config.Now(), isExcess: isExcess}
+	offered := &entry{Request: request, share: share, source: from, waiters: waiters, arrivalTime: p.config.Now(), isExcess: isExcess}
 	offered.isOfSelfRoutingRelay = isSelfRoutingRelay(sender)
 	if err := p.checkAdmission(offered, sender, pending); err != nil {
 		return Result{Err: err}, true
@@ -105,7 +106,7 @@ func (p *Pool) fillsRestrictedShare(used usage) bool {
 	return used.count >= p.config.MaxOperations/restrictedShareDivisor || used.bytes >= p.config.MaxBytes/restrictedShareDivisor
 }
 
-// checkAdmission sets offered.messageCount. pending describes the other entries of sender.
+// checkAdmission sets offered.messageCount. pending describes the other entries of its share.
 func (p *Pool) checkAdmission(offered *entry, sender engine.Sender, pending chainUsage) error {
 	operation := offered.Operation
 	// Certified time does not advance without a quorum, and the node's clock may be slow.

@@ -21,7 +21,7 @@ type Pool struct {
 	header *protocol.Header
 
 	usage
-	chains map[protocol.ChainID]chainUsage
+	shares map[shareID]chainUsage
 	// unverified lets the copies of an operation, from several nodes, share one check.
 	verified, unverified map[protocol.Hash]*entry
 	// queue holds the verified entries, oldest first, and may still hold finished ones.
@@ -51,6 +51,7 @@ type chainUsage struct{ count, bytes, messageCount int }
 
 type entry struct {
 	engine.Request
+	share shareID
 	// source sent the first copy, and is charged for the entry.
 	source       *source
 	waiters      []resultWaiter
@@ -85,7 +86,7 @@ func (e *entry) addWaiters(waiters []resultWaiter) {
 func New(config Config) *Pool {
 	network, clients := config.Verifier.Network(), newSource(protocol.PublicKey{})
 	return &Pool{
-		config: config, network: network, sources: []*source{clients}, clients: clients, chains: map[protocol.ChainID]chainUsage{},
+		config: config, network: network, sources: []*source{clients}, clients: clients, shares: map[shareID]chainUsage{},
 		verified: map[protocol.Hash]*entry{}, unverified: map[protocol.Hash]*entry{},
 		overload: overloadController{destinations: make([]destinationQueue, network.PartitionCount)},
 	}
@@ -138,17 +139,17 @@ func (p *Pool) IsSignatureVerified(check protocol.SignatureCheck) bool {
 // so that a payroll delays only other payrolls.
 func (p *Pool) SelectRequests(maxCount, maxMessages int, skip func(protocol.ChainID) bool) []engine.Request {
 	requests := make([]engine.Request, 0, min(maxCount, len(p.verified)))
-	messageCount, deferredChains := 0, map[protocol.ChainID]bool{}
+	messageCount, deferredShares := 0, map[shareID]bool{}
 	order, isDraining := relayOrder{ledger: p.ledger}, p.isDraining()
 	for _, waiting := range p.listVerified() {
 		switch id := waiting.Operation.Chain; {
 		case len(requests) == maxCount:
 			return requests
-		case isDraining && id != protocol.AdminChain || deferredChains[id] || skip(id) || order.mustWait(waiting):
+		case isDraining && id != protocol.AdminChain || deferredShares[waiting.share] || skip(id) || order.mustWait(waiting):
 			continue
 		case waiting.messageCount <= 1:
 		case messageCount > 0 && messageCount+waiting.messageCount > maxMessages:
-			deferredChains[id] = true
+			deferredShares[waiting.share] = true
 			continue
 		default:
 			messageCount += waiting.messageCount
@@ -176,10 +177,10 @@ func (p *Pool) ResolveBatch(header *protocol.Header, outcomes iter.Seq2[*engine.
 	}
 	verified, clientCount, clientDelay := p.listVerified(), 0, time.Duration(0)
 	var earliestTime time.Time
-	resolvedChains := map[protocol.ChainID]bool{}
+	resolvedHolds := map[shareID]bool{}
 	for request, outcome := range outcomes {
-		if operation := request.Operation; operation.Kind.IsSignedByResolver() && p.chains[operation.Chain].count > 0 {
-			resolvedChains[operation.Chain] = true
+		if operation := request.Operation; operation.Kind.IsSignedByResolver() && p.shares[computeShareID(operation)].count > 0 {
+			resolvedHolds[computeShareID(operation)] = true
 		}
 		executed := cmp.Or(p.verified[request.Digest], p.unverified[request.Digest])
 		switch {
@@ -202,7 +203,7 @@ func (p *Pool) ResolveBatch(header *protocol.Header, outcomes iter.Seq2[*engine.
 	}
 	p.overload.recordBatch(now, clientCount, clientDelay/time.Duration(max(clientCount, 1)), p.count > p.blockedCount)
 	hasServedOldest = len(verified) > 0 && verified[0].isFinished
-	p.finishLateResolvers(resolvedChains)
+	p.finishLateResolvers(resolvedHolds)
 	return hasServedOldest
 }
 
@@ -232,11 +233,10 @@ func (p *Pool) updateUsage(changed *entry, sign int) {
 			total.excessCount, total.excessBytes = total.excessCount+sign, total.excessBytes+size
 		}
 	}
-	id := changed.Operation.Chain
-	if previous := p.chains[id]; previous.count+sign == 0 {
-		delete(p.chains, id)
+	if previous := p.shares[changed.share]; previous.count+sign == 0 {
+		delete(p.shares, changed.share)
 	} else {
-		p.chains[id] = chainUsage{previous.count + sign, previous.bytes + size, previous.messageCount + sign*changed.messageCount}
+		p.shares[changed.share] = chainUsage{previous.count + sign, previous.bytes + size, previous.messageCount + sign*changed.messageCount}
 	}
 }
 

@@ -65,14 +65,14 @@ func (p *Pool) finishIfDecided(admitted *entry) bool {
 	return true
 }
 
-// finishLateResolvers answers the captures and voids of chains whose hold the latest batch has ended.
+// finishLateResolvers answers the captures and voids of holds that the latest batch has ended.
 // No leader can include them, and they would otherwise wait for a sweep.
-func (p *Pool) finishLateResolvers(chains map[protocol.ChainID]bool) {
-	if len(chains) == 0 {
+func (p *Pool) finishLateResolvers(holds map[shareID]bool) {
+	if len(holds) == 0 {
 		return
 	}
 	for _, waiting := range p.queue {
-		if !waiting.isFinished && waiting.Operation.Kind.IsSignedByResolver() && chains[waiting.Operation.Chain] {
+		if !waiting.isFinished && holds[waiting.share] {
 			p.finishIfDecided(waiting)
 		}
 	}

@@ -15,10 +15,10 @@ type source struct {
 	usage
 	// peer is zero for the clients.
 	peer protocol.PublicKey
-	// turns holds a queue for each chain with entries that wait for the signature check. Those include
+	// turns holds a queue for each shareID with entries that wait for the signature check. Those include
 	// finished entries, and entries of other sources of which this one has sent a copy.
 	turns       []*chainQueue
-	queues      map[protocol.ChainID]*chainQueue
+	queues      map[shareID]*chainQueue
 	queuedCount int
 	// takenCount is the number of entries that turns[0] has given in its current turn.
 	takenCount int
@@ -33,7 +33,7 @@ type chainQueue struct {
 }
 
 func newSource(peer protocol.PublicKey) *source {
-	return &source{peer: peer, queues: map[protocol.ChainID]*chainQueue{}}
+	return &source{peer: peer, queues: map[shareID]*chainQueue{}}
 }
 
 // getSource returns the source for peer, which it adds if necessary.
@@ -46,11 +46,11 @@ func (p *Pool) getSource(peer protocol.PublicKey) *source {
 }
 
 func (s *source) enqueueEntry(added *entry) {
-	queue := s.queues[added.Operation.Chain]
+	queue := s.queues[added.share]
 	if queue == nil {
 		queue = &chainQueue{}
 		queue.entries = queue.storage[:0]
-		s.queues[added.Operation.Chain], s.turns = queue, append(s.turns, queue)
+		s.queues[added.share], s.turns = queue, append(s.turns, queue)
 	}
 	queue.entries = append(queue.entries, added)
 	s.queuedCount++
@@ -68,7 +68,7 @@ func (s *source) takeNext() *entry {
 	s.takenCount++
 	switch {
 	case len(queue.entries) == 0:
-		delete(s.queues, next.Operation.Chain)
+		delete(s.queues, next.share)
 	case s.takenCount == chainShareOperations:
 		s.turns = append(s.turns, queue)
 	default:
