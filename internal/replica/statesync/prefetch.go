@@ -35,7 +35,7 @@ func (s *Service) offerPrefetch(attempt *restore, pivot *protocol.Certificate, r
 		Finish: func() {
 			s.slot.releaseSlot()
 			s.progress.UsedLatePivot = true
-			s.restore = &restore{callbacks: attempt.callbacks, isAwaitingSlot: true}
+			s.restore = &restore{callbacks: attempt.callbacks, isAwaitingSlot: true, followsPrefetch: true}
 			s.waitForPrefetches(s.restore)
 		},
 	}

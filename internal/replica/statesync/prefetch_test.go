@@ -47,6 +47,7 @@ func TestFinalPivotWaitsForThePrefetchesOfOtherPartitions(t *testing.T) {
 	joiner.network.scheduler.RunFor(offerInterval)
 	require.Len(t, *attempts, 2)
 	require.Nil(t, (*attempts)[1].Prefetch)
+	require.True(t, joiner.services[0].slot.isReleased, "the final pivots of all partitions download at once")
 }
 
 func TestNoPartitionWaitsForAStalledOrSkippedPrefetch(t *testing.T) {

@@ -64,7 +64,7 @@ func (r *restoreSlot) checkProgress() {
 	}
 	isDone := s.restore == nil && unreplayedCount == 0
 	// Once the link is free, late pivots are too small to fill it in turns.
-	isLastPass := s.restore != nil && s.restore.preliminary != nil && config.Budget.preliminary.hasEnded()
+	isLastPass := s.restore != nil && (s.restore.preliminary != nil || s.restore.followsPrefetch) && config.Budget.preliminary.hasEnded()
 	if r.isReleased || isDone || isLastPass || now.Sub(r.progressTime).Abs() >= slotStallTimeouts*minChunkTimeout {
 		r.releaseSlot()
 		return
