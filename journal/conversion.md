@@ -55,6 +55,18 @@ since a head holds only the root of the recent channels. Generating those channe
 All of its heads are in one batch, which favors the cursor less than real heads, whose keys a lookup by chain would visit at random (reasoned).
 The limit is about 0.5 s (estimated): hashing 0.5 GB of heads once and 0.45 GB of segments twice, and 9 million index insertions at 100 ns, on 4 cores. I stopped at a fifth of the budget.
 
+## Deleting version 3's state
+
+Measured once each, with 2 GB of cold channel pages in one partition, in `/dev/shm`.
+
+| Option | Time | Disk use afterwards |
+|---|---|---|
+| List and delete 16 MiB of keys in each garbage collection | 122 calls, rising from 0.05 to 3.2 s each | 2,015 MB after 20 s, from 1,977 MB |
+| **One write of four range deletions** | 0.2 ms | 1 MB after 1 s |
+
+I built the first, because the engine had no range deletion, and its test counted only keys. Each call scanned the deletions of all earlier ones, and no later write
+started a compaction in those ranges. The test now checks the size of the tables.
+
 ## The audit
 
 Its model of version 4 needs owners and subscribers, and the outcomes of the last retention. Neither was in its model of version 3.

@@ -132,6 +132,10 @@ func (e *bufferedEngine) Ingest(mutations []Mutation) error {
 	return e.runAfterPending(func() error { return e.Engine.Ingest(mutations) })
 }
 
+func (e *bufferedEngine) DeleteRanges(ranges []KeyRange) error {
+	return e.runAfterPending(func() error { return e.Engine.DeleteRanges(ranges) })
+}
+
 func (e *bufferedEngine) Scan(prefix []byte, visit func(key, value []byte) error) error {
 	return e.runAfterPending(func() error { return e.Engine.Scan(prefix, visit) })
 }

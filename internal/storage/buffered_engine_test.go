@@ -61,6 +61,13 @@ func (m *bufferedModel) Ingest(t *rapid.T) {
 	m.applyMutations(t, m.buffered.Ingest, []Mutation{drawMutation(t)})
 }
 
+func (m *bufferedModel) DeleteRanges(t *rapid.T) {
+	ranges := []KeyRange{computePrefixRange(drawMutation(t).Key), computePrefixRange(drawMutation(t).Key)}
+	require.NoError(t, m.buffered.DeleteRanges(ranges))
+	require.NoError(t, m.expected.Write([]Mutation{{Key: ranges[0].Start}, {Key: ranges[1].Start}}))
+	m.recoverable = append(m.recoverable, requireEntries(t, m.expected))
+}
+
 func (m *bufferedModel) Sync(t *rapid.T) {
 	require.NoError(t, m.buffered.Sync())
 	m.recoverable = m.recoverable[len(m.recoverable)-1:]

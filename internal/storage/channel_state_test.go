@@ -3,6 +3,7 @@ package storage
 import (
 	"log/slog"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -12,8 +13,8 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 )
 
-func TestChannelStateIsDeletedInBoundedSteps(t *testing.T) {
-	const chainCount, pageBytes = 40, maxDeletedBytes / 64
+func TestDeleteChannelStateReleasesItsSpaceAndKeepsTheRest(t *testing.T) {
+	const chainCount, pageBytes = 40, 256 << 10
 	directory, err := OpenDirectory(vfs.NewMem(), "/", Identity{}, DefaultOptions(), nil, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	defer directory.Close()
@@ -25,6 +26,7 @@ func TestChannelStateIsDeletedInBoundedSteps(t *testing.T) {
 			{p.LocateManifestPage(merkle.Ref{}), []byte{1}},
 			{p.LocatePage(protocol.AdminChain, chain.MapKindCount, merkle.Ref{}), []byte{1}},
 			{p.LocatePage(1, chain.MapRecords, merkle.Ref{}), []byte{1}},
+			{p.LocatePage(protocol.AdminChain, chain.MapOutcomes, merkle.Ref{}), []byte{1}},
 		}
 		for id := range protocol.ChainID(chainCount) {
 			items = append(items, Item{p.LocateHead(id, 1), []byte{1}})
@@ -42,16 +44,14 @@ func TestChannelStateIsDeletedInBoundedSteps(t *testing.T) {
 		return keys
 	}
 
-	isDone, err := p.DeleteChannelState()
-	require.NoError(t, err)
-	require.False(t, isDone)
-	require.Contains(t, listKeys(p), p.LocateManifestPage(merkle.Ref{}))
 	for range 2 {
-		isDone, err = p.DeleteChannelState()
-		require.NoError(t, err)
-		require.True(t, isDone)
+		require.NoError(t, p.DeleteChannelState())
 	}
 	kept := []Key{p.LocatePage(protocol.AdminChain, chain.MapKindCount, merkle.Ref{}), p.LocatePage(1, chain.MapRecords, merkle.Ref{})}
 	require.Equal(t, kept, listKeys(p))
-	require.Len(t, listKeys(stores[1]), 3+3*chainCount)
+	require.Len(t, listKeys(stores[1]), 4+3*chainCount)
+
+	require.NoError(t, stores[1].DeleteChannelState())
+	require.NoError(t, stores[1].Sync())
+	require.Eventually(t, func() bool { return p.pebble.database.Metrics().Total().TablesSize < chainCount*pageBytes }, time.Minute, time.Millisecond)
 }

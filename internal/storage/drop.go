@@ -7,8 +7,6 @@ import (
 	"slices"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
@@ -17,11 +15,11 @@ import (
 // the partition in ListPartitions, and no savepoint without its batches.
 func (d *Directory) DropPartition(partition protocol.PartitionID) error {
 	store := &PartitionStore{Store: d.Store, partition: partition}
-	var prefixes [][]byte
+	var ranges []KeyRange
 	for space := spaceSavepoint; space <= spaceExtent; space++ {
-		prefixes = append(prefixes, store.appendPrefix(nil, space))
+		ranges = append(ranges, computePrefixRange(store.appendPrefix(nil, space)))
 	}
-	err := store.pebble.deletePrefixes(prefixes)
+	err := store.pebble.purgeRanges(ranges)
 	if err == nil {
 		err = store.recoverExtents()
 	}
@@ -73,21 +71,18 @@ func (d *Directory) IsDropped(partition protocol.PartitionID) bool {
 	return err == nil && len(names) == 0
 }
 
-// deletePrefixes atomically and durably deletes the keys with one of prefixes. It
-// compacts their ranges, because no later write would start a compaction there.
-func (e *pebbleEngine) deletePrefixes(prefixes [][]byte) error {
+// purgeRanges atomically and durably deletes the keys in ranges. It
+// compacts them, because no later write would start a compaction there.
+func (e *pebbleEngine) purgeRanges(ranges []KeyRange) error {
+	if err := e.DeleteRanges(ranges); err != nil {
+		return err
+	}
+	if err := e.Sync(); err != nil {
+		return err
+	}
 	return e.runUntilFailure(func() error {
-		batch := e.database.NewBatch()
-		for _, prefix := range prefixes {
-			if err := batch.DeleteRange(prefix, computeUpperBound(prefix), nil); err != nil {
-				return err
-			}
-		}
-		if err := errors.Join(batch.Commit(pebble.NoSync), batch.Close(), e.database.Flush()); err != nil {
-			return err
-		}
-		for _, prefix := range prefixes {
-			if err := e.database.Compact(e.failure, prefix, computeUpperBound(prefix), false); err != nil {
+		for _, deleted := range ranges {
+			if err := e.database.Compact(e.failure, deleted.Start, deleted.End, false); err != nil {
 				return err
 			}
 		}

@@ -3,6 +3,12 @@ package storage
 // Mutation sets Key to Value, or deletes Key if Value is nil.
 type Mutation struct{ Key, Value []byte }
 
+// KeyRange is the keys from Start to before End.
+type KeyRange struct{ Start, End []byte }
+
+// computePrefixRange returns the keys that start with prefix, which must have a byte below 0xff.
+func computePrefixRange(prefix []byte) KeyRange { return KeyRange{prefix, computeUpperBound(prefix)} }
+
 // Engine is an ordered key-value store. After a crash it holds a prefix of its
 // writes and ingestions that includes every write before the last successful Sync.
 type Engine interface {
@@ -17,6 +23,8 @@ type Engine interface {
 	Write(mutations []Mutation) error
 	// Ingest is Write for a large set of distinct keys in ascending order.
 	Ingest(mutations []Mutation) error
+	// DeleteRanges is one write that deletes every key in ranges. It does not read them.
+	DeleteRanges(ranges []KeyRange) error
 	Sync() error
 	// Err returns the error that made the engine unusable, if any.
 	Err() error

@@ -51,6 +51,12 @@ func TestEnginesFollowTheSameContract(t *testing.T) {
 			}
 			_, err := engine.Get([]byte("b1"))
 			require.ErrorIs(t, err, ErrNotFound)
+
+			require.NoError(t, engine.DeleteRanges([]KeyRange{{[]byte("a"), []byte("b3")}, computePrefixRange([]byte("b\xff"))}))
+			require.NoError(t, engine.Ingest([]Mutation{newMutation("b1", "8")}))
+			entries, err := listEntries(engine, "")
+			require.NoError(t, err)
+			require.Equal(t, []string{"b1=8", "b3=6", "c=4"}, entries)
 			require.NoError(t, engine.Close())
 		})
 	}
@@ -60,7 +66,7 @@ func requireEveryCallFails(t *testing.T, engine Engine, expected error) {
 	mutations := []Mutation{newMutation("key", "value")}
 	_, getErr := engine.Get([]byte("key"))
 	_, scanErr := listEntries(engine, "")
-	for _, err := range []error{engine.Err(), getErr, scanErr, engine.Write(mutations), engine.Ingest(mutations), engine.Sync()} {
+	for _, err := range []error{engine.Err(), getErr, scanErr, engine.Write(mutations), engine.Ingest(mutations), engine.DeleteRanges(nil), engine.Sync()} {
 		require.ErrorIs(t, err, expected)
 	}
 	require.NoError(t, engine.Close())

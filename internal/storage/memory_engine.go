@@ -89,6 +89,24 @@ func (e *MemoryEngine) Scan(prefix []byte, visit func(key, value []byte) error) 
 func (e *MemoryEngine) Write(mutations []Mutation) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	return e.applyWrite(mutations)
+}
+
+// DeleteRanges implements Engine.
+func (e *MemoryEngine) DeleteRanges(ranges []KeyRange) error {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	var deletions []Mutation
+	for key := range e.values {
+		if slices.ContainsFunc(ranges, func(r KeyRange) bool { return string(r.Start) <= key && key < string(r.End) }) {
+			deletions = append(deletions, Mutation{Key: []byte(key)})
+		}
+	}
+	return e.applyWrite(deletions)
+}
+
+// applyWrite requires that the caller holds e.mutex.
+func (e *MemoryEngine) applyWrite(mutations []Mutation) error {
 	e.drawFailure(e.faults.Settings().FileSystem.WriteError)
 	if e.err != nil {
 		return e.err

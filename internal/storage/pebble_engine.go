@@ -189,6 +189,20 @@ func (e *pebbleEngine) Write(mutations []Mutation) error {
 	})
 }
 
+// DeleteRanges releases the disk space in the background, after the next Sync.
+func (e *pebbleEngine) DeleteRanges(ranges []KeyRange) error {
+	return e.runUntilFailure(func() error {
+		batch := e.database.NewBatch()
+		for _, deleted := range ranges {
+			if err := batch.DeleteRange(deleted.Start, deleted.End, nil); err != nil {
+				return err
+			}
+		}
+		defer e.writeCount.Add(1)
+		return errors.Join(batch.Commit(pebble.NoSync), batch.Close())
+	})
+}
+
 func (e *pebbleEngine) Sync() error {
 	writeCount := e.writeCount.Load()
 	if e.syncedCount.Load() == writeCount {

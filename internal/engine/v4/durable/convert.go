@@ -103,7 +103,7 @@ func (s *Store) deleteEarlierState() error {
 	if s.isEarlierStateDeleted.Load() || len(savepoints) == 0 || isConvertible(&savepoints[0].Certificate.Header) {
 		return nil
 	}
-	isDone, err := s.Pages.DeleteChannelState()
-	s.isEarlierStateDeleted.Store(isDone)
+	err := s.Pages.DeleteChannelState()
+	s.isEarlierStateDeleted.Store(err == nil)
 	return err
 }
