@@ -23,6 +23,7 @@ An entry without a note applies to every protocol version. The code of versions 
 | [The cut check on nodes](cut-check.md) | Version 4 |
 | [Reads, proofs and credit lookups on version 4](reads-on-version-4.md) | Version 4 |
 | [The audit of protocol version 4](audit-version-4.md) | Version 4 |
+| [The account rules in the API, the client and the commands](account-rules-for-users.md) | Version 4 |
 | [History on version 4](version-4-history.md) | Version 4 |
 | [Converting a drained partition](conversion.md) | Versions 3 to 4 |
 | [An independent review of version 4's libraries](version-4-review.md) | Version 4 |

@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -122,7 +123,8 @@ func TestNetworkLaunchesFromSeparateDirectories(t *testing.T) {
 func TestGenesisSetsAProvenControllerKey(t *testing.T) {
 	f, output := newLaunchFixture(t), filepath.Join(t.TempDir(), "network")
 	f.writeAccounts(t, 2, "")
-	arguments, controller := append(f.arguments, "--output", output), requireSuccess(t, "keygen", filepath.Join(f.root, "controller.key"))
+	arguments := slices.Concat(f.arguments, []string{"--output", output})
+	controller := requireSuccess(t, "keygen", filepath.Join(f.root, "controller.key"))
 	unproven, _, _ := strings.Cut(controller, ".")
 	requireFailure(t, "the controller key has no proof of possession", "genesis --total 25 --controller-key "+unproven, arguments...)
 	requireSuccess(t, "genesis --total 25 --recovery-delay 72h --controller-key "+controller, arguments...)
