@@ -118,6 +118,7 @@ An entry without a note applies to every protocol version. The code of versions 
 |---|---|
 | [Resuming after every member has lost state](resume.md) | The conditions are superseded by [recovery-rule](recovery-rule.md) |
 | [One rule for recovery](recovery-rule.md) | |
+| [The certified generation](generations.md) | Version 4 |
 | [Losses that no recovery rule can prevent](recovery-limits.md) | |
 | [Review of the recovery rule](recovery-review.md) | |
 

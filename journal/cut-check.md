@@ -41,8 +41,7 @@ delivered after the check. And `FindCut` knew only channels, so a version 4 netw
 
 - A proposal that a member has prepared but not locked when it confirms the tip can still be certified. So can a lost batch from within the clock skew bound before the restart.
   The mismatch then suspends the network within seconds, and the cut discards that batch. A unit test covers that cut, and 10 of 10 simulated runs without the rejection resumed on it with a clean audit.
-- `FindCut` matches an ack by height, so it misses one whose batch was replaced after such a case. The nodes then keep waiting, and `archive recover --before` is the remedy.
-- A recovery is still a gossiped statement, not an epoch record with a generation. So the code for that gossip stays, and wiped members can forget an expired statement.
+- Acks of replaced batches and forgotten statements were [closed later](generations.md).
 
 ## A review of the check
 

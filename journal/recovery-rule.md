@@ -65,5 +65,5 @@ All by reasoning; none was built.
 ## Open
 
 - Before version 4 nodes have no tips, so a silent rollback of partitions to different instants, or a faulty witness, can change the supply.
-- Wiped members can forget an expired statement. Only a generation that votes sign ends that.
+- Wiped members can forget an expired statement. [A generation that votes sign](generations.md) ends that in version 4.
 - [Some losses cannot be prevented](recovery-limits.md).

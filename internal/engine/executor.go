@@ -77,8 +77,9 @@ type BatchExecutor interface {
 // BuildInput is what a leader offers for the next batch.
 type BuildInput struct {
 	Timestamp protocol.Timestamp
-	// Nonce becomes Header.Nonce.
-	Nonce protocol.Salt
+	// Nonce and, from protocol version 4 on, Generation become those of the header.
+	Nonce      protocol.Salt
+	Generation protocol.Generation
 	// Epoch is the record of the epoch that certifies the batch, and EpochChange, if not nil, ends that epoch.
 	Epoch       *protocol.EpochRecord
 	EpochChange *protocol.EpochChange

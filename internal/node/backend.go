@@ -57,6 +57,9 @@ func (n *node) AddResumeStatement(statement *protocol.ResumeStatement) error {
 	if err := n.waitUntilStarted(); err != nil {
 		return err
 	}
+	if n.restoreCertifiedStatement(statement) {
+		return nil
+	}
 	if err := n.acceptResumeStatement(statement); err != nil {
 		return fmt.Errorf("resume statement: %w", err)
 	}

@@ -113,6 +113,19 @@ func (n *node) acceptResumeStatement(statement *protocol.ResumeStatement) error 
 	return nil
 }
 
+// restoreCertifiedStatement accepts statement, however old, if a partition's generation depends on it and the node lacks it.
+func (n *node) restoreCertifiedStatement(statement *protocol.ResumeStatement) (isAccepted bool) {
+	for _, hosted := range n.listPartitions() {
+		applied := hosted.replica.Status().Applied
+		if applied != nil && statement.NotBefore != 0 && n.verifier.FindMissingGeneration(&applied.Header) == statement.Generation() &&
+			n.verifier.VerifyPastResumeStatement(statement) == nil {
+			n.verifier.AcceptResumeStatement(statement)
+			return true
+		}
+	}
+	return false
+}
+
 func (n *node) checkResumeCut(ctx context.Context, statement *protocol.ResumeStatement) error {
 	ctx, cancel := context.WithTimeout(ctx, netstatus.ResumeTimeout)
 	defer cancel()

@@ -77,10 +77,6 @@ func (r *EpochRecord) CheckSuccessor(next *EpochRecord) error {
 	if err := cmp.Or(next.checkVersion(r.ProtocolVersion), r.checkDrainSuccessor(next)); err != nil {
 		return err
 	}
-	if next.Generation != r.Generation || len(next.Cut) > 0 {
-		return fmt.Errorf("record has generation %d and a cut of %d partitions, expected generation %d and no cut",
-			next.Generation, len(next.Cut), r.Generation)
-	}
 	return next.Validate()
 }
 

@@ -73,12 +73,14 @@ type cutSearch struct {
 	// unusedEvents holds the heights of the events that no batch has needed yet, and unresolved the reverse.
 	unusedEvents map[channelEvent]BatchHeight
 	unresolved   map[channelEvent]cutDependency
+	acks         ackCheck
 }
 
 // FindCut returns the latest cut of sources, which are in partition order. It discards a batch only if that, or an earlier one,
 // uses a message, an ack or a committee change from a batch that is lost or discarded. So a cut is its own latest cut.
 func FindCut(network *Network, sources []CutSource) (*Cut, error) {
 	s := &cutSearch{network: network, unusedEvents: map[channelEvent]BatchHeight{}, unresolved: map[channelEvent]cutDependency{}}
+	s.acks.streams = map[[2]PartitionID]*streamTail{}
 	for _, source := range sources {
 		s.partitions = append(s.partitions, cutPartition{CutSource: source})
 	}
@@ -87,6 +89,7 @@ func FindCut(network *Network, sources []CutSource) (*Cut, error) {
 			return nil, err
 		}
 	}
+	s.requireAckedBatches()
 	for event, dependency := range s.unresolved {
 		s.requireHeight(dependency.batch, s.locateEvent(event), math.MaxInt64)
 	}
@@ -208,11 +211,9 @@ func (s *cutSearch) addTailBatch(batch KnownBatch, body *Body) {
 		}
 	}
 	if body.Original != nil {
-		arrivals, ackBatches := body.Original.ListSources(&s.network.Parameters)
+		arrivals, acks := body.Original.ListSources(&s.network.Parameters)
 		requireMessages(arrivals)
-		for _, source := range ackBatches {
-			s.requireHeight(batch, source.Partition, source.Height)
-		}
+		s.acks.addBatch(s.network, batch, body, arrivals, acks)
 	}
 	for index := range body.Blocks {
 		block := &body.Blocks[index]
@@ -371,6 +372,14 @@ func (s *cutSearch) selectHeights() []BatchHeight {
 		}
 	}
 	return heights
+}
+
+// FindGeneration returns the ResumeStatement.Previous of a statement that names c.
+func (c *Cut) FindGeneration() (generation Generation) {
+	for index := range c.Headers {
+		generation = max(generation, c.Headers[index].Generation)
+	}
+	return generation
 }
 
 // RunningPartitionError reports a cut that would shorten a running partition.

@@ -14,10 +14,10 @@ type streamBatch struct {
 	protocol.OriginalBody
 	timestamp      protocol.Timestamp
 	sent, arrivals []protocol.Message
-	acks           []protocol.KnownBatch
+	acks           []protocol.StreamAck
 }
 
-func (b *streamBatch) ListSources(*protocol.Parameters) ([]protocol.Message, []protocol.KnownBatch) {
+func (b *streamBatch) ListSources(*protocol.Parameters) ([]protocol.Message, []protocol.StreamAck) {
 	return b.arrivals, b.acks
 }
 
@@ -30,6 +30,33 @@ func newStreamSource(partition protocol.PartitionID, batches []streamBatch) prot
 			body := &protocol.Body{Blocks: []protocol.Block{{Chain: 1, Outgoing: batch.sent}}, Original: batch}
 			return &protocol.CertifiedBatch{Certificate: &protocol.Certificate{Header: header}, Body: body}, nil
 		},
+	}
+}
+
+// Partition 1 has lost the batch 2 that the ack names, and has certified another one.
+func TestFindCutDiscardsAnAckOfAReplacedBatch(t *testing.T) {
+	network := protocoltest.NewCommittee(4, 2).Network
+	var chains [2]protocol.ChainID
+	for id := protocol.ChainID(1); id < 20; id++ {
+		chains[network.PartitionOf(id)] = id
+	}
+	sent := []protocol.Message{{Sender: chains[0], Recipient: chains[1], Sequence: 1}, {Sender: chains[0], Recipient: chains[1], Sequence: 2}}
+	source := []streamBatch{{timestamp: 1}, {timestamp: 10, sent: sent}, {timestamp: 30, acks: []protocol.StreamAck{{Partition: 1, Height: 2, Length: 2}}}}
+	for name, test := range map[string]struct {
+		second, third  []protocol.Message
+		expectedHeight protocol.BatchHeight
+	}{
+		"the same messages": {sent, nil, 3},
+		"no message":        {nil, nil, 2},
+		"fewer messages":    {sent[:1], nil, 2},
+		"in a later batch":  {nil, sent, 2},
+	} {
+		destination := []streamBatch{{timestamp: 1}, {timestamp: 20, arrivals: test.second}, {timestamp: 40, arrivals: test.third}}
+
+		cut, err := protocol.FindCut(network, []protocol.CutSource{newStreamSource(0, source), newStreamSource(1, destination)})
+
+		require.NoError(t, err, name)
+		require.Equal(t, [2]protocol.BatchHeight{test.expectedHeight, 3}, [2]protocol.BatchHeight{cut.Headers[0].Height, cut.Headers[1].Height}, name)
 	}
 }
 
@@ -53,7 +80,7 @@ func TestFindCutFollowsStreams(t *testing.T) {
 			[]streamBatch{{timestamp: 1}, {timestamp: 15, sent: pay(6)}, {timestamp: 30}}, [2]protocol.BatchHeight{3, 1},
 		},
 		"lost ack": {
-			[]streamBatch{{timestamp: 1}, {timestamp: 10, sent: pay(5)}, {timestamp: 50, acks: []protocol.KnownBatch{{Partition: 1, Height: 4}}}},
+			[]streamBatch{{timestamp: 1}, {timestamp: 10, sent: pay(5)}, {timestamp: 50, acks: []protocol.StreamAck{{Partition: 1, Height: 4, Length: 1}}}},
 			[2]protocol.BatchHeight{2, 3},
 		},
 	} {

@@ -48,15 +48,41 @@ func (b *KnownBatch) Decode(reader *codec.Reader) {
 	b.Timestamp = Timestamp(reader.ReadInt64())
 }
 
+// flagPrevious is added to the count of Batches in a statement that has Previous.
+const flagPrevious = 2 * MaxPartitions
+
 // AppendTo implements codec.Encoder.
 func (s *ResumeStatement) AppendTo(buffer []byte) []byte {
-	buffer = codec.AppendInt64(codec.AppendInt64(codec.AppendList(buffer, s.Batches), s.NotBefore), s.NotAfter)
-	return codec.AppendList(buffer, s.Signatures)
+	if s.Previous == 0 {
+		buffer = codec.AppendCount(buffer, len(s.Batches))
+	} else {
+		buffer = codec.AppendInt64(codec.AppendCount(buffer, flagPrevious+len(s.Batches)), s.Previous)
+	}
+	for index := range s.Batches {
+		buffer = s.Batches[index].AppendTo(buffer)
+	}
+	return codec.AppendList(codec.AppendInt64(codec.AppendInt64(buffer, s.NotBefore), s.NotAfter), s.Signatures)
 }
 
 // Decode reads a value written by AppendTo.
 func (s *ResumeStatement) Decode(reader *codec.Reader) {
-	s.Batches = codec.ReadList[KnownBatch](reader, MaxPartitions)
+	*s = ResumeStatement{}
+	count := reader.ReadUvarint()
+	if count >= flagPrevious {
+		count -= flagPrevious
+		if s.Previous = Generation(reader.ReadInt64()); s.Previous == 0 {
+			reader.Failf("resume statement flags a previous generation of 0")
+		}
+	}
+	if count > MaxPartitions {
+		reader.Failf("resume statement has %d batches, expected at most %d", count, MaxPartitions)
+		return
+	}
+	for range count {
+		var batch KnownBatch
+		batch.Decode(reader)
+		s.Batches = append(s.Batches, batch)
+	}
 	s.NotBefore = Timestamp(reader.ReadInt64())
 	s.NotAfter = Timestamp(reader.ReadInt64())
 	s.Signatures = codec.ReadList[GovernanceSignature](reader, MaxListItems)
@@ -113,7 +139,7 @@ func (v *Verifier) ListResumeStatements() []*ResumeStatement {
 
 // HasEqualContent reports whether s and other differ at most in their signatures.
 func (s *ResumeStatement) HasEqualContent(other *ResumeStatement) bool {
-	return s.NotBefore == other.NotBefore && s.NotAfter == other.NotAfter && slices.Equal(s.Batches, other.Batches)
+	return s.NotBefore == other.NotBefore && s.NotAfter == other.NotAfter && s.Previous == other.Previous && slices.Equal(s.Batches, other.Batches)
 }
 
 // HasResumeStatement reports whether v has accepted statement.

@@ -120,9 +120,8 @@ func (g *Genesis) Validate() error {
 		!g.Committee.HasVersion(Version4) && len(g.StateRoots) > 0:
 		return fmt.Errorf("genesis of protocol version %d has %d state roots for %d partitions",
 			g.Committee.ProtocolVersion, len(g.StateRoots), g.PartitionCount)
-	case g.Committee.Generation != 0 || g.Committee.PartitionCount != 0 && g.Committee.PartitionCount != g.PartitionCount:
-		return fmt.Errorf("genesis committee has generation %d and partition count %d, expected 0 and %d",
-			g.Committee.Generation, g.Committee.PartitionCount, g.PartitionCount)
+	case g.Committee.PartitionCount != 0 && g.Committee.PartitionCount != g.PartitionCount:
+		return fmt.Errorf("genesis committee has partition count %d, expected %d", g.Committee.PartitionCount, g.PartitionCount)
 	}
 	return errors.Join(g.Parameters.Validate(), g.Committee.Validate(),
 		checkLength("network name", len(g.Name), 1, MaxNameBytes), checkLength("currency", len(g.Currency), 1, MaxNameBytes))

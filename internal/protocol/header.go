@@ -97,7 +97,7 @@ type Header struct {
 
 	// The remaining fields exist from Version4 on, and are otherwise zero. MessagesRoot then commits to the streams.
 
-	// Generation repeats that of the epoch's record, so that every vote signs it.
+	// Generation is the latest recovery that the partition has certified. It never decreases.
 	Generation Generation
 	// StateHash covers the partition's state that belongs to no chain and no stream.
 	StateHash Hash
@@ -184,7 +184,7 @@ func (h *Header) AppendTo(buffer []byte) []byte {
 		buffer = codec.AppendInt64(buffer, h.DrainedSince)
 	}
 	if h.HasVersion(Version4) {
-		buffer = append(codec.AppendUvarint(buffer, h.Generation), h.StateHash[:]...)
+		buffer = append(codec.AppendUvarint(buffer, uint64(h.Generation)), h.StateHash[:]...)
 		buffer = append(buffer, h.CongestionHash[:]...)
 	}
 	return buffer
@@ -245,7 +245,7 @@ func (h *Header) Decode(reader *codec.Reader) {
 	h.Leadership.PastLeaders.Decode(reader)
 	h.decodeDrain(reader, flags)
 	if h.HasVersion(Version4) {
-		h.Generation = codec.ReadUnsigned[Generation](reader)
+		h.Generation = Generation(reader.ReadUvarint())
 		reader.ReadFixed(h.StateHash[:])
 		reader.ReadFixed(h.CongestionHash[:])
 	}

@@ -13,7 +13,6 @@ type OriginalBlock interface {
 type OriginalBody interface {
 	// ListPayments resets list to the leaves of Header.PaymentsRoot for a header with the given Nonce.
 	ListPayments(list *PaymentList, nonce Salt)
-	// ListSources returns the messages that the batch takes from streams, also those that it parks,
-	// and the batches that its acks name. The latter have no Timestamp.
-	ListSources(parameters *Parameters) (arrivals []Message, ackBatches []KnownBatch)
+	// ListSources returns the messages that the batch takes from streams, also those that it parks, and its acks.
+	ListSources(parameters *Parameters) (arrivals []Message, acks []StreamAck)
 }

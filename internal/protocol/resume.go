@@ -33,6 +33,8 @@ type ResumeStatement struct {
 	NotBefore  Timestamp             `json:"not_before_ms"`
 	NotAfter   Timestamp             `json:"not_after_ms"`
 	Signatures []GovernanceSignature `json:"signatures"`
+	// Previous is the highest generation in the retained history. It is 0 before Version4.
+	Previous Generation `json:"previous_generation_ms,omitempty"`
 }
 
 // ComputeDigest returns the hash that governance keys sign.
@@ -42,7 +44,11 @@ func (s *ResumeStatement) ComputeDigest(networkID Hash) Hash {
 		buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, batch.Partition), batch.Height)
 		buffer = codec.AppendInt64(buffer, batch.Timestamp)
 	}
-	return computeHash(domainResume, codec.AppendInt64(codec.AppendInt64(buffer, s.NotBefore), s.NotAfter))
+	buffer = codec.AppendInt64(codec.AppendInt64(buffer, s.NotBefore), s.NotAfter)
+	if s.Previous != 0 {
+		buffer = codec.AppendInt64(buffer, s.Previous)
+	}
+	return computeHash(domainResume, buffer)
 }
 
 // FindBatch returns the batch that s names for partition.

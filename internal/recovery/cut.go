@@ -49,8 +49,6 @@ type Tip struct {
 	HeaderHash protocol.Hash
 	// IsFinal reports that the partition is cold, has no lock above Height, and waits for the cut check. Any other tip may be old.
 	IsFinal bool
-	// Generation is that of the latest recovery that the partition has applied.
-	Generation protocol.Generation
 	// Committee certifies the next batch.
 	Committee Committee
 	// Change is set only in the partition of the admin chain.
@@ -122,18 +120,12 @@ func (c *cutCheck) decide() Decision {
 	return c.finding
 }
 
-// listTips returns each partition's tip, or nil if that is malformed or from before the latest recovery.
+// listTips returns each partition's tip, or nil if that is malformed.
 func listTips(e *Evidence) []*Tip {
-	var generation protocol.Generation
-	for _, partition := range e.Partitions {
-		if partition.Tip != nil {
-			generation = max(generation, partition.Tip.Generation)
-		}
-	}
 	tips := make([]*Tip, len(e.Partitions))
 	for index, partition := range e.Partitions {
 		tip := partition.Tip
-		if tip != nil && tip.Generation == generation && len(tip.Outgoing) == len(tips) && len(tip.Consumed) == len(tips) {
+		if tip != nil && len(tip.Outgoing) == len(tips) && len(tip.Consumed) == len(tips) {
 			tips[index] = tip
 		}
 	}

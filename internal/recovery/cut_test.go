@@ -50,10 +50,6 @@ func TestCutCheckNamesThePartitionThatHasLostSomething(t *testing.T) {
 		"lost epoch switch": {func(_, d *Tip) { d.Committee = newCommittee(0) }, Decision{CauseInconsistentCommittee, 1}},
 		"lost readiness":    {func(_, d *Tip) { d.Height-- }, Decision{CauseInconsistentCommittee, 1}},
 		"malformed tip":     {func(_, d *Tip) { d.Consumed = nil }, Decision{CauseMissingTip, 1}},
-		"discarded tip": {func(s, d *Tip) {
-			s.Generation++
-			d.Consumed[0] = newPrefix(10)
-		}, Decision{CauseMissingTip, 1}},
 	} {
 		evidence := newConsistentEvidence()
 		test.alterTips(evidence.Partitions[0].Tip, evidence.Partitions[1].Tip)
@@ -124,7 +120,7 @@ func TestMemberBelievesItsOwnValidatorOrMoreThanFMembers(t *testing.T) {
 
 func TestTipSurvivesItsEncoding(t *testing.T) {
 	tip := newConsistentEvidence().Partitions[0].Tip
-	tip.Timestamp, tip.HeaderHash, tip.Generation, tip.Outgoing[1].HasGap = 7, protocol.Hash{8}, 9, true
+	tip.Timestamp, tip.HeaderHash, tip.Outgoing[1].HasGap = 7, protocol.Hash{8}, true
 
 	decoded, err := codec.Decode[Tip](codec.Encode(tip))
 

@@ -31,6 +31,8 @@ const (
 	CausePartitionInDoubt Cause = "partition_in_doubt"
 	// CauseMissingTip means that the cut check lacks a current Tip of a partition, or a Prefix of one of its streams.
 	CauseMissingTip Cause = "missing_tip"
+	// CauseMissingStatement means that the node lacks the resume statement of its partition's generation.
+	CauseMissingStatement Cause = "missing_statement"
 )
 
 // The causes of NeedsGovernance that a partition's own History shows.

@@ -92,7 +92,7 @@ func (r modelRule) buildTip(w *modelWorld, id int) *Tip {
 		return Prefix{uint64(length), protocol.Hash{byte(amount)}}
 	}
 	batch, payments := w.batches[w.tips[id]], w.listPayments(w.tips[id])
-	tip := &Tip{Generation: protocol.Generation(w.generation), Outgoing: make([]Outgoing, 2), Consumed: make([]Prefix, 2)}
+	tip := &Tip{Outgoing: make([]Outgoing, 2), Consumed: make([]Prefix, 2)}
 	tip.IsFinal = w.phases[id] == phaseSettled
 	outgoing := &tip.Outgoing[1-id]
 	for length := range len(payments) + 1 {

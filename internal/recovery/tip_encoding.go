@@ -59,7 +59,7 @@ func (c *CommitteeChange) Decode(reader *codec.Reader) {
 // AppendTo implements codec.Encoder.
 func (t *Tip) AppendTo(buffer []byte) []byte {
 	buffer = append(codec.AppendInt64(codec.AppendUvarint(buffer, t.Height), t.Timestamp), t.HeaderHash[:]...)
-	buffer = t.Committee.AppendTo(codec.AppendUvarint(codec.AppendBool(buffer, t.IsFinal), t.Generation))
+	buffer = t.Committee.AppendTo(codec.AppendBool(buffer, t.IsFinal))
 	return codec.AppendList(codec.AppendList(codec.AppendOptional(buffer, t.Change), t.Outgoing), t.Consumed)
 }
 
@@ -69,7 +69,6 @@ func (t *Tip) Decode(reader *codec.Reader) {
 	t.Timestamp = protocol.Timestamp(reader.ReadInt64())
 	reader.ReadFixed(t.HeaderHash[:])
 	t.IsFinal = reader.ReadBool()
-	t.Generation = codec.ReadUnsigned[protocol.Generation](reader)
 	t.Committee.Decode(reader)
 	t.Change = codec.ReadOptional[CommitteeChange](reader)
 	t.Outgoing = codec.ReadList[Outgoing](reader, protocol.MaxPartitions)

@@ -167,6 +167,7 @@ func (r *Replica) selectInput(epoch *protocol.EpochRecord, round protocol.Round,
 		Skip:           skipChain,
 	}
 	input.Operations = slices.DeleteFunc(input.Operations, func(request engine.Request) bool { return changesOtherEpoch(request.Operation, epoch.Epoch) })
+	input.Generation = r.config.Verifier.SelectGeneration(parent, input.Timestamp)
 	r.drain.appendEnd(&input, parent)
 	input.EpochChange = r.config.Verifier.FindEpochChange(epoch.Epoch)
 	return input

@@ -16,6 +16,8 @@ import (
 // ErrPartitionSuspended reports that a member casts no votes because another partition needs governance.
 var ErrPartitionSuspended = errors.New("voting is suspended until another partition can resume")
 
+var errMissingStatement = errors.New("no node has sent the resume statement that the network runs on")
+
 // stateLifetimeIntervals is the number of maintenance intervals for which a relayed recovery.State counts.
 const stateLifetimeIntervals = 3
 
@@ -249,6 +251,9 @@ func (m *recoveryMonitor) checkStatements() error {
 	if m.statements.hasDiscardedState() {
 		return errors.New("the node must first remove what a recovery has discarded")
 	}
+	if missing := m.config.Verifier.FindMissingGeneration(&m.machine.HighestCertificate().Header); missing != 0 {
+		return fmt.Errorf(`%w: if none has the one of %s, give its file to "cairn resume submit"`, errMissingStatement, missing)
+	}
 	return m.siblings.checkStatementsApplied()
 }
 
@@ -279,6 +284,9 @@ func (m *recoveryMonitor) describeSuspension(status *Status) {
 		status.Consensus.WaitingFor = []protocol.PublicKey{m.config.Signer.PublicKey()}
 	}
 	status.RecoveryCause, status.Consensus.Voting = m.decision.Cause, false
+	if errors.Is(status.Suspension, errMissingStatement) {
+		status.RecoveryCause = recovery.CauseMissingStatement
+	}
 	if status.Phase == PhaseReady {
 		status.Phase = PhaseFenced
 	}

@@ -54,6 +54,10 @@ func (r *Replica) prepareValidation(proposal consensus.Validation, arrivalTime t
 	proposal.Prepared = proposal.Prepared || r.machine.IsPrepared(proposal.HeaderHash)
 	executed := &candidate{headerHash: proposal.HeaderHash, arrivalTime: arrivalTime}
 	executed.signatures = &proposalSignatures{early: r.signatures.takeEarlyJob(proposal.Header.Height)}
+	if err := r.config.Verifier.CheckGeneration(&r.follower.applied.Header, proposal.Header); err != nil && !proposal.Prepared {
+		r.runTask(func() { r.rejectCandidate(executed, err) })
+		return nil, nil
+	}
 	var missingSources []protocol.Hash
 	var err error
 	return func() { missingSources, err = r.executeProposal(proposal, executed) }, func() {

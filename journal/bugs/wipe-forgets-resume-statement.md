@@ -11,5 +11,5 @@
 - **Cost** (estimated). A node summarizes its fence answers twice per input while it queries. No format or message changes.
 - **Rejected without building.** Counting archives towards f+1 fails with 10 survivors of 40, and weakens the rule for running nodes. Any single survivor or archive could
   discard real history with a statement that governance signed but nobody used. The first batch after the cut would prove its use, but validators prune it.
-- **Open.** The members still forget a statement if at least half of those nodes lack or withhold it, as when every member and one of two archives without a history store are wiped together.
+- **Open before version 4,** which has [generations](../generations.md). The members still forget a statement if at least half of those nodes lack or withhold it, as when every member and one of two archives without a history store are wiped together.
   `TestKnownBugWipedMembersForgetAStatementThatHalfOfTheDataHoldersLack` shows it with one survivor and one archive: the wiped members then accept the undone committee change.

@@ -89,6 +89,7 @@ func (b *batchExecutor) Build(input engine.BuildInput, header *protocol.Header) 
 	header.Network, header.Partition = state.network.ID, state.config.Partition
 	header.Epoch, header.Height = input.Epoch.Epoch, state.partition.Header().Height+1
 	header.Timestamp, header.Nonce = input.Timestamp, input.Nonce
+	header.Generation = input.Generation
 	options := &state.config.Options
 	offered := &partition.Input{
 		Epoch: input.Epoch, EpochChange: input.EpochChange, Operations: input.Operations, Checkpoints: input.Checkpoints, Skip: input.Skip,
@@ -152,7 +153,6 @@ func (b *batchExecutor) executeBody(header *protocol.Header, offered engine.Body
 	if !isKnown && b.state.config.Verifier.IsBeforeTrustRoot(header.Epoch) {
 		// Such a batch is only applied. Its signatures are not checked, so it needs no keys.
 		epoch = &protocol.EpochRecord{Epoch: header.Epoch, ProtocolVersion: header.GetVersion()}
-		epoch.Generation = header.Generation
 	} else if !isKnown {
 		return nil, fmt.Errorf("execute batch %d of partition %d: %w %d", header.Height, header.Partition, protocol.ErrUnknownEpoch, header.Epoch)
 	}

@@ -59,7 +59,7 @@ func (s *simulation) proposeResume() (*protocol.ResumeStatement, error) {
 		return nil, err
 	}
 	now := protocol.NewTimestamp(s.scheduler.Now())
-	statement := &protocol.ResumeStatement{NotBefore: now, NotAfter: now.Add(statementValidity)}
+	statement := &protocol.ResumeStatement{NotBefore: now, NotAfter: now.Add(statementValidity), Previous: cut.FindGeneration()}
 	for partition := range cut.Headers {
 		statement.Batches = append(statement.Batches, protocol.NewKnownBatch(&cut.Headers[partition]))
 		s.counters["batch beyond the cut"] += int(sources[partition].LastHeight - cut.Headers[partition].Height)
@@ -78,7 +78,11 @@ func (s *simulation) resumeNetwork(statement *protocol.ResumeStatement) {
 		n.process.submitStatement()
 	}
 	hasResumed := func(status *replica.Status) bool {
-		return isReady(status) && status.Applied.Header.Timestamp >= statement.NotBefore
+		if !isReady(status) {
+			return false
+		}
+		header := &status.Applied.Header
+		return header.Timestamp >= statement.NotBefore && (header.Generation == statement.Generation() || !header.HasVersion(protocol.Version4))
 	}
 	upgradeTime := s.scenario.upgradeTime
 	s.scenario.upgradeTime, s.proposedEpoch = 0, nil // The statement can undo epochs.

@@ -41,7 +41,6 @@ func (p *partition) decodeRows(reader *codec.Reader) {
 // AppendTo appends the part of a closing that follows the partition's appendRows. It has no element for
 // a pair of chains without a message in flight.
 func (m *version4Model) AppendTo(buffer []byte) []byte {
-	buffer = codec.AppendUvarint(buffer, m.generation)
 	for _, id := range slices.Sorted(maps.Keys(m.chains)) {
 		row := &m.chains[id].row
 		buffer = append(codec.AppendUvarint(buffer, row.uncoveredFrom), row.leaf[:]...)
@@ -60,7 +59,6 @@ func (m *version4Model) AppendTo(buffer []byte) []byte {
 
 // Decode reads a value written by AppendTo. It must follow the partition's decodeRows.
 func (m *version4Model) Decode(reader *codec.Reader) {
-	m.generation = codec.ReadUnsigned[protocol.Generation](reader)
 	for _, id := range slices.Sorted(maps.Keys(m.chains)) {
 		row := &m.chains[id].row
 		m.checkpoints.setUncoveredFrom(row, protocol.BatchHeight(reader.ReadUvarint()))

@@ -21,12 +21,6 @@ func newCongestionModel(parameters *protocol.Parameters) congestionModel {
 	return congestionModel{make([]v4.Peer, parameters.PartitionCount), map[protocol.ChainID]protocol.ChainID{}, parameters}
 }
 
-func (c *congestionModel) resetHeights() {
-	for index := range c.peers {
-		c.peers[index].Height = 0
-	}
-}
-
 func (c *congestionModel) isCongestedRecipient(chain protocol.ChainID) bool {
 	_, found := slices.BinarySearch(c.peers[c.parameters.PartitionOf(chain)].Congestion.Recipients, chain)
 	return found

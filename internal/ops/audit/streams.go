@@ -97,10 +97,6 @@ func (m *version4Model) adoptLengths(body *v4.Body) {
 }
 
 func (m *version4Model) applyAcks(acks []v4.Ack) {
-	if m.header.Generation != m.generation {
-		m.generation = m.header.Generation
-		m.congestion.resetHeights()
-	}
 	for index := range acks {
 		ack, stream := &acks[index], &m.streams[acks[index].Partition]
 		if previous := m.congestion.peers[ack.Partition].Height; ack.Height <= previous || ack.Length < stream.acked.length {
@@ -182,8 +178,7 @@ func (m *version4Model) compareAck(ack timedAck) {
 	if hasStated(0) {
 		stated = stream.consumptions[0]
 	}
-	// A recovery can discard the batch that an ack names, but not a message that the ack covers.
-	isBatchKnown := ack.Height <= m.header.Height && ack.header.Generation == m.header.Generation
+	isBatchKnown := ack.Height <= m.header.Height
 	if ack.Length != stated.length {
 		m.reportPrematureAck(ack, stated.length)
 	} else if isBatchKnown && ack.Congestion.ComputeHash() != stated.congestionHash {

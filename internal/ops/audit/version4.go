@@ -21,8 +21,7 @@ type version4Model struct {
 	// keys is empty without hasFullModel.
 	keys keyModel
 	// state is nil if the partition's state at the start of the replay is unknown.
-	state      *stateModel
-	generation protocol.Generation
+	state *stateModel
 
 	// uncheckedAcks holds the acks of the current replayWindow.
 	uncheckedAcks []timedAck

@@ -227,24 +227,3 @@ func TestModelOfVersion4DoesNotGrowWithHistory(t *testing.T) {
 	}
 	require.InEpsilon(t, sizes[0], sizes[1], 0.05)
 }
-
-// The acks of the second round name empty batches that a recovery then discards.
-func TestModelOfVersion4AcceptsAcksOfDiscardedBatches(t *testing.T) {
-	n := newStreamNetwork(t, 2, listAccounts(6))
-	recovered := n.genesis.Committee
-	recovered.Generation = 1
-	for round := range 8 {
-		n.submitTransfer(protocol.ChainID(round%6), protocol.Leg{Recipient: 2, Amount: 1})
-		n.runRound(func(input *executor.Input) {
-			for index := 0; round == 1 && index < len(input.Acks); index++ {
-				input.Acks[index].Height += 100
-				input.Arrivals = nil
-			}
-			if round >= 2 {
-				input.Epoch = &recovered
-			}
-		})
-	}
-	require.Less(t, n.partitions[0].State().Peers[1].Height, protocol.BatchHeight(100))
-	requireChecksPassed(t, n.runAudit(Options{}))
-}

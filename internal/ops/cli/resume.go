@@ -33,7 +33,7 @@ func newResumeCommand() *cobra.Command {
 			return nil, err
 		}
 		batches, err = logs.FindCut(ctx, batches, notBefore)
-		return &governance.Proposal{Resume: &governance.Resume{Batches: batches, NotBefore: notBefore, NotAfter: notAfter}}, err
+		return &governance.Proposal{Resume: &governance.Resume{Batches: batches, NotBefore: notBefore, NotAfter: notAfter, Previous: logs.Generation}}, err
 	})
 	propose.Flags().StringVar(&recoveryID, "recovery-id", "", "the `ID` that \"cairn archive recover --apply\" printed; required after a rebuild from a history store")
 	submit := withStatementSubmission(&cobra.Command{

@@ -46,6 +46,8 @@ type ResumeSurvey struct {
 	logs [][]*recoveryLog
 	// Accepted holds the signed resume statements that some node has accepted.
 	Accepted []*protocol.ResumeStatement
+	// Generation is the protocol.ResumeStatement.Previous for the latest result of FindCut.
+	Generation protocol.Generation
 }
 
 // CollectResumeSurvey asks each reachable node of survey about each partition that it hosts.
@@ -115,6 +117,7 @@ func (s *ResumeSurvey) FindCut(ctx context.Context, lastBatches []protocol.Known
 	if err != nil {
 		return nil, fmt.Errorf("find a consistent end of all partitions: %w", err)
 	}
+	s.Generation = cut.FindGeneration()
 	batches := make([]protocol.KnownBatch, len(lastBatches))
 	for index, last := range lastBatches {
 		batches[index] = protocol.NewKnownBatch(&cut.Headers[last.Partition])

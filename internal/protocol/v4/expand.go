@@ -93,7 +93,7 @@ func FindOriginal(body *protocol.Body) *Batch {
 }
 
 // ListSources implements protocol.OriginalBody.
-func (b *Batch) ListSources(parameters *protocol.Parameters) (arrivals []protocol.Message, ackBatches []protocol.KnownBatch) {
+func (b *Batch) ListSources(parameters *protocol.Parameters) (arrivals []protocol.Message, acks []protocol.StreamAck) {
 	starts := map[protocol.PartitionID]uint64{}
 	for _, incoming := range b.Incoming {
 		starts[incoming.Partition] = incoming.Start
@@ -109,7 +109,8 @@ func (b *Batch) ListSources(parameters *protocol.Parameters) (arrivals []protoco
 		arrivals = append(arrivals, b.Parked[index].Message)
 	}
 	for index := range b.Acks {
-		ackBatches = append(ackBatches, protocol.KnownBatch{Partition: b.Acks[index].Partition, Height: b.Acks[index].Height})
+		ack := &b.Acks[index]
+		acks = append(acks, protocol.StreamAck{Partition: ack.Partition, Height: ack.Height, Length: protocol.Sequence(ack.Length)})
 	}
-	return arrivals, ackBatches
+	return arrivals, acks
 }

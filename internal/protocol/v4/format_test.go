@@ -188,11 +188,6 @@ func TestEpochExtensionNeedsVersion4(t *testing.T) {
 	previous.ProtocolVersion = protocol.Version4
 	require.NoError(t, previous.CheckSuccessor(&change.Record))
 	require.NoError(t, operation.ValidateForVersion(protocol.Version4))
-
-	change.Record.Generation, change.Record.Cut = 1, []protocol.BatchID{{Height: 5, Hash: v4.Hash{1}}}
-	requireRoundTrip(t, &change.Record)
-	require.NoError(t, change.Record.Validate())
-	require.Error(t, previous.CheckSuccessor(&change.Record), "a committee change is no recovery")
 }
 
 func TestBodyNumbersItsOutgoingMessages(t *testing.T) {

@@ -22,6 +22,8 @@ func (m *Machine) dispatchMessage(from protocol.PublicKey, received message, pay
 		m.handleFenceQuery(from, message)
 	case *resumeMessage:
 		m.handleResumeMessage(from, &message.ResumeStatement)
+	case *generationMessage:
+		m.handleGenerationMessage(from, message)
 	case *positionMessage:
 		m.handlePosition(from, message)
 	case *reportMessage:

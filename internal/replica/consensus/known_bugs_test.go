@@ -10,6 +10,7 @@ import (
 )
 
 // This test passes while its bug shows. See journal/bugs/wipe-forgets-resume-statement.md.
+// It needs protocol version 3: see TestWipedMembersLearnEveryCertifiedStatementFromOneNode.
 func TestKnownBugWipedMembersForgetAStatementThatHalfOfTheDataHoldersLack(t *testing.T) {
 	t.Parallel()
 	c, members, archive := launchClusterWithArchive(t)

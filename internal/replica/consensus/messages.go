@@ -29,6 +29,7 @@ const (
 	kindResume
 	kindReportOverflow
 	kindSignatureList
+	kindGeneration
 )
 
 type message interface {
@@ -82,6 +83,8 @@ func newMessage(kind messageKind) message {
 		return &reportOverflow{}
 	case kindTreeNotice:
 		return &treeNotice{}
+	case kindGeneration:
+		return &generationMessage{}
 	case kindResume:
 		return &resumeMessage{}
 	case kindVoteBundle:

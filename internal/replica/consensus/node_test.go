@@ -253,6 +253,9 @@ func (n *node) scheduleProposal() {
 			ReplayFrom: 1, SplitsChecks: true, SwitchesEpoch: tip.NextEpoch() < c.targetEpoch,
 		}
 		c.setVersion(header)
+		if header.HasVersion(protocol.Version4) {
+			header.Generation = n.machine.config.Verifier.SelectGeneration(tip, header.Timestamp)
+		}
 		n.learnEpoch(c.targetEpoch)
 		if _, err := n.machine.Propose(n.getTime(), header, body, nil); err != nil {
 			c.recordViolation(err, "proposal of node %d", n.index)

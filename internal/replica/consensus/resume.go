@@ -34,8 +34,9 @@ type resumeGuard struct {
 	// pending holds the signed statements that members and archives have sent, and that this node has not accepted.
 	pending []*pendingStatement
 	// dataHolders is the latest result of listDataHolders in FenceQuerying.
-	dataHolders  []protocol.PublicKey
-	announceTime time.Time
+	dataHolders []protocol.PublicKey
+	// announceTime and queryTime are those of the latest repetition of the statements, and request for a missing one.
+	announceTime, queryTime time.Time
 	// isTipDisputed reports that a peer has sent a signed statement that discards the tip.
 	isTipDisputed bool
 	// conflictTime is when the node first deferred a conflict, or zero.
@@ -310,11 +311,13 @@ func (m *Machine) sendResumeStatements(peer protocol.PublicKey) {
 	for _, statement := range m.config.Verifier.ListResumeStatements() {
 		m.sendImmediately(&resumeMessage{*statement}, peer)
 	}
+	m.sendGenerationProofs(peer)
 }
 
 // applyResumeStatements drops each excluded batch and the locks on it, and repeats the statements that are still valid.
 func (m *Machine) applyResumeStatements() {
 	m.recordRunningMembers()
+	m.fetchCertifiedStatements()
 	m.fence.acceptStatementsOfDataHolders()
 	statements := m.config.Verifier.ListResumeStatements()
 	if len(statements) == 0 {

@@ -8,6 +8,7 @@ import (
 
 // A node must know every resume statement that has been used, or an old disk can bring back what that has discarded. After a mass
 // wipe at most f members have one, so the others take it from a majority of the nodes from which they restore their data.
+// That is only for the statements that no generation certifies, as before protocol version 4.
 
 // pendingStatement is a signed resume statement with the keys of its senders.
 type pendingStatement struct {

@@ -148,8 +148,7 @@ func (s *Service) RecordMismatch(err error) bool {
 // describeMismatch keeps a mismatch until a recovery discards the other partition's header. One that discards this
 // partition's header replaces the Service.
 func (s *Service) describeMismatch() *engine.StreamMismatch {
-	if s.mismatch == nil || s.node.Verifier.CheckBatchRetained(&s.mismatch.Peer) != nil ||
-		s.mismatch.Peer.Generation < s.node.Verifier.LatestEpoch().Generation {
+	if s.mismatch == nil || s.node.Verifier.CheckBatchRetained(&s.mismatch.Peer) != nil {
 		return nil
 	}
 	return &engine.StreamMismatch{Peer: s.mismatch.Peer.Partition, Err: s.mismatch}
@@ -298,12 +297,9 @@ func (n *node) isRecent(header *protocol.Header) bool {
 func (n *node) getPosition() stream.Position {
 	tip := &n.tip.Header
 	next := &protocol.Header{
-		Epoch: tip.NextEpoch(), Generation: tip.Generation, EpochStart: tip.EpochStart,
+		Epoch: tip.NextEpoch(), EpochStart: tip.EpochStart,
 		SwitchesEpoch: n.Verifier.LatestEpoch().Epoch > tip.NextEpoch(),
 		Timestamp:     max(protocol.NewTimestamp(n.Loop.Now().Add(n.Verifier.Network().MaxClockSkew)), tip.Timestamp),
-	}
-	if record, isKnown := n.Verifier.FindEpoch(next.Epoch); isKnown {
-		next.Generation = record.Generation
 	}
 	return stream.Position{Tip: tip, Peers: n.GetPeers(), Next: next}
 }

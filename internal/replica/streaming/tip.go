@@ -13,7 +13,7 @@ var _ engine.TipProvider = (*Service)(nil)
 func (s *Service) DescribeTip(consumedLengths []uint64) *recovery.Tip {
 	header, streams := &s.node.tip.Header, s.node.Streams
 	tip := &recovery.Tip{
-		Height: header.Height, Timestamp: header.Timestamp, HeaderHash: header.ComputeHash(), Generation: header.Generation,
+		Height: header.Height, Timestamp: header.Timestamp, HeaderHash: header.ComputeHash(),
 		Committee: recovery.Committee{Epoch: header.NextEpoch()},
 	}
 	if record, isKnown := s.node.Verifier.FindEpoch(header.NextEpoch()); isKnown {

@@ -66,7 +66,7 @@ func (l Limits) fillDefaults() Limits {
 }
 
 // Build executes into e the next batch, with as much of input as can apply and fits, and with the checkpoints that are
-// due. header needs its network, epoch, partition, height, timestamp and nonce. Build sets the fields that execution determines.
+// due. header needs its network, epoch, partition, height, timestamp, nonce and generation. Build sets the fields that execution determines.
 func (p *Partition) Build(e *Execution, header *protocol.Header, input *Input) error {
 	e.Batch, e.isBuilding = &e.builder.batch, true
 	err := e.startBatch(p, header, input.Epoch, input.Acks)

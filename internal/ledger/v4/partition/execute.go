@@ -65,9 +65,12 @@ func (e *Execution) startBatch(p *Partition, header *protocol.Header, epoch *pro
 		return newBatchError("header has epoch %d, but the record is of epoch %d and protocol version %d",
 			header.Epoch, epoch.Epoch, epoch.ProtocolVersion)
 	}
+	if header.Generation < p.header.Generation || protocol.Timestamp(header.Generation) > header.Timestamp {
+		return newBatchError("header has the generation of %s, expected one from %s to its timestamp", header.Generation, p.header.Generation)
+	}
 	network := p.config.Network
 	e.header, e.state = *header, p.state
-	e.header.ProtocolVersion, e.header.Generation = epoch.ProtocolVersion, epoch.Generation
+	e.header.ProtocolVersion = epoch.ProtocolVersion
 	e.Authorizations, e.Failures = e.Authorizations[:0], nil
 	e.streams.Reset(p.streams)
 	e.inbox.Reset(p.inbox, header.Timestamp)
@@ -84,12 +87,8 @@ func (e *Execution) startBatch(p *Partition, header *protocol.Header, epoch *pro
 }
 
 func (e *Execution) applyAcks(acks []v4.Ack) error {
-	isRecovery := e.header.Generation != e.partition.header.Generation
-	if len(acks) > 0 || isRecovery {
+	if len(acks) > 0 {
 		e.state.Peers = slices.Clone(e.state.Peers)
-	}
-	for index := 0; isRecovery && index < len(e.state.Peers); index++ {
-		e.state.Peers[index].Height = 0 // The recovery may have discarded that batch.
 	}
 	for index := range acks {
 		ack := &acks[index]

@@ -121,7 +121,7 @@ func TestVoterRejectsAWrongDerivedField(t *testing.T) {
 		"earlier time":    func(h *protocol.Header, _ *v4.Body) { h.Timestamp = voter.Header().Timestamp - 1 },
 		"epoch":           func(h *protocol.Header, _ *v4.Body) { h.Epoch++ },
 		"version":         func(h *protocol.Header, _ *v4.Body) { h.ProtocolVersion-- },
-		"generation":      func(h *protocol.Header, _ *v4.Body) { h.Generation++ },
+		"generation":      func(h *protocol.Header, _ *v4.Body) { h.Generation = protocol.Generation(h.Timestamp + 1) },
 		"streams root":    func(h *protocol.Header, _ *v4.Body) { h.MessagesRoot[0]++ },
 		"manifest root":   func(h *protocol.Header, _ *v4.Body) { h.ManifestRoot.Count++ },
 		"replay height":   func(h *protocol.Header, _ *v4.Body) { h.ReplayFrom++ },

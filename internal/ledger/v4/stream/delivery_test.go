@@ -212,21 +212,16 @@ func TestAProofForAnotherDestinationIsInvalid(t *testing.T) {
 	requireInvalidProof(t, err)
 }
 
-func TestASourceMustPrecedeItsBatchAndShareItsGeneration(t *testing.T) {
+func TestASourceMustPrecedeItsBatch(t *testing.T) {
 	first, second := newExchange(t)
 	selection := second.selectInputs(4)
 	require.Equal(t, first.tip.Header.Timestamp, selection.MinimumTimestamp())
 	second.execute(selection)
-	for name, change := range map[string]func(*protocol.Header){
-		"earlier batch":   func(next *protocol.Header) { next.Timestamp = selection.MinimumTimestamp() - 1 },
-		"next generation": func(next *protocol.Header) { next.Generation++ },
-	} {
-		position := second.getPosition()
-		change(position.Next)
-		require.Zero(t, second.receiver.Select(4, position).CountItems(), name)
-		_, err := second.update.VerifyEvidence(second.verifier, position.Tip, position.Next, selection.EncodeEvidence(1))
-		requireInvalidProof(t, err, name)
-	}
+	position := second.getPosition()
+	position.Next.Timestamp = selection.MinimumTimestamp() - 1
+	require.Zero(t, second.receiver.Select(4, position).CountItems())
+	_, err := second.update.VerifyEvidence(second.verifier, position.Tip, position.Next, selection.EncodeEvidence(1))
+	requireInvalidProof(t, err)
 }
 
 func TestADiscardedBatchProvesNothing(t *testing.T) {

@@ -73,7 +73,7 @@ func (u *Update) verifySource(
 		isCertified = true
 	}
 	if mismatch := u.set.findMismatch(&source.StateProof, parent); mismatch != nil {
-		if isCertified && header.Generation == parent.Generation {
+		if isCertified {
 			return nil, mismatch
 		}
 		// The leader may have made the header up, so the error must not wrap mismatch.

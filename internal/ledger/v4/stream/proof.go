@@ -53,12 +53,11 @@ func (p *StateProof) verifyPath(set *Set) error {
 }
 
 // checkAuthority checks that the header, if it is certified, may prove an input of the batch with header target.
-// Retired keys prove nothing, and a header of another generation may have been discarded by a recovery.
+// Retired keys prove nothing, and neither does a batch that a recovery has discarded.
 func (p *StateProof) checkAuthority(verifier *protocol.Verifier, target *protocol.Header) error {
 	header := &p.Certificate.Header
-	if !verifier.Network().IsEpochAccepted(header.Epoch, target) || header.Generation != target.Generation {
-		return p.newError("epoch %d of generation %d has no authority in epoch %d of generation %d at %s",
-			header.Epoch, header.Generation, target.Epoch, target.Generation, target.Timestamp.Time())
+	if !verifier.Network().IsEpochAccepted(header.Epoch, target) {
+		return p.newError("epoch %d has no authority in epoch %d at %s", header.Epoch, target.Epoch, target.Timestamp.Time())
 	}
 	if err := verifier.CheckBatchRetained(header); err != nil {
 		return p.newError("%w", err)

@@ -14,7 +14,7 @@ type Position struct {
 	// Tip is the header at which the Set is, and Peers is its v4.PartitionState.Peers.
 	Tip   *protocol.Header
 	Peers []v4.Peer
-	// Next has the Epoch, Generation, SwitchesEpoch and EpochStart of the next header, and the latest Timestamp that it may have.
+	// Next has the Epoch, SwitchesEpoch and EpochStart of the next header, and the latest Timestamp that it may have.
 	Next *protocol.Header
 }
 

@@ -1,0 +1,67 @@
+package archive
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/lab/localnet"
+	"github.com/corvane-pay/cairn/internal/lab/testnet"
+	"github.com/corvane-pay/cairn/internal/ops/netclient"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/recovery"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
+)
+
+func TestMembersDoNotVoteWithoutTheStatementOfTheirGeneration(t *testing.T) {
+	n := launchNetwork(t, func(spec *testnet.Spec) {
+		spec.ProtocolVersion, spec.Archives, spec.Config.Testing.TraceFile = protocol.Version4, 1, ""
+	})
+	keptBalance := n.payAcrossPartitions()
+	n.WaitUntilDrained(n.ListNodes())
+	require.NoError(t, n.Wipe(n.NewContext(), n.ListValidatorNodes()))
+	proposalPath := n.proposeStatement("resume", "")
+	n.submitStatement("resume", proposalPath, "", n.ListValidatorNodes(0)...)
+	n.requireConsistentLedger(keptBalance)
+
+	require.NoError(t, n.Kill(n.NewContext(), n.ListNodes()))
+	records := n.listResumeRecords(n.Path)
+	require.GreaterOrEqual(t, len(records), len(n.ListNodes()))
+	for _, path := range records {
+		require.NoError(t, os.Remove(path))
+	}
+	require.NoError(t, n.Start(n.NewContext(), n.ListNodes()))
+	for _, node := range n.ListValidatorNodes() {
+		n.waitUntilStatementIsMissing(node)
+	}
+
+	n.waitUntilCommandEnds("", "resume", "submit", proposalPath, "--admin", n.ListValidatorNodes(3)[0].Addresses.Admin)
+
+	n.requireConsistentLedger(keptBalance + 1)
+	for _, node := range n.ListNodes() {
+		n.waitUntil(func() bool { return len(n.listResumeRecords(n.loadFiles(node).Config.DataDirectory)) > 0 })
+	}
+}
+
+func (n *testNetwork) listResumeRecords(directory string) (paths []string) {
+	// A running node deletes files during the walk.
+	_ = filepath.WalkDir(directory, func(path string, _ os.DirEntry, _ error) error {
+		if filepath.Ext(path) == protocol.ResumeRecordSuffix {
+			paths = append(paths, path)
+		}
+		return nil
+	})
+	return paths
+}
+
+func (n *testNetwork) waitUntilStatementIsMissing(node localnet.Node) {
+	n.waitUntil(func() bool {
+		status, err := n.client.GetNodeStatus(n.NewContext(), netclient.ConvertNode(node.BuildEntry()))
+		return err == nil && slices.ContainsFunc(status.Partitions, func(partition *cairnv1.PartitionStatus) bool {
+			return partition.RecoveryCause == string(recovery.CauseMissingStatement)
+		})
+	})
+}
