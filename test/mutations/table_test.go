@@ -82,7 +82,7 @@ var mutations = []mutation{
 	{
 		"a cold member does not wait for a silent partition",
 		Substitution{"internal/recovery", `if isCold \{`, `if false && isCold {`},
-		replicaDirectory, "TestSiblingsDelayOnlyARestartOfEveryMember", `no timeout replaces`,
+		replicaDirectory, "TestSiblingsDelayOnlyARestartOfEveryMember", `no timeout replaces|expected: "partition_unknown"`,
 	},
 	{
 		"nodes skip the cut check",
