@@ -11,6 +11,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/engine/v4/durable"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/manifest"
+	"github.com/corvane-pay/cairn/internal/ledger/v4/pieces"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
@@ -286,24 +287,30 @@ func (s *saver) IsSaveBacklogFull() bool {
 	return len(s.queue) >= maxQueuedSavepoints || s.countBacklogBytes() > s.state.config.Options.MaxSaveBacklogBytes
 }
 
-// readSnapshot returns the checkpoint with leaf, from a pending savepoint or else from a durable one. It is safe for
+// decodeSaved decodes the entry with leaf, from a pending savepoint or else from a durable one. It is safe for
 // concurrent use. The error wraps engine.ErrVersionExpired if neither has it.
-func (s *saver) readSnapshot(leaf manifest.Leaf) (*v4.Snapshot, error) {
+func decodeSaved[T any](s *saver, leaf manifest.Leaf, needsParts bool, decode func(*pieces.Entry) (T, error)) (decoded T, err error) {
 	s.state.mutex.RLock()
 	pending := append(slices.Clone(s.queue), s.current)
 	s.state.mutex.RUnlock()
 	for _, each := range slices.Backward(pending) {
-		if snapshot, err := each.changes.FindSnapshot(leaf); snapshot != nil || err != nil {
-			return snapshot, err
+		if entry := each.changes.FindEntry(leaf); entry != nil {
+			return decode(entry)
 		}
 	}
 	var firstErr error
 	for _, stored := range slices.Backward(s.state.store.Pages.ListSavepoints()) {
-		snapshot, err := s.state.store.ReadStoredSnapshot(&stored.Certificate.Header, leaf.Chain)
-		if err == nil && new(snapshot.ComputeCheckpoint()).ComputeLeaf() == leaf.Hash {
-			return snapshot, nil
+		isFound := false
+		err := s.state.store.VisitStoredEntry(&stored.Certificate.Header, leaf.Chain, needsParts, func(entry *pieces.Entry) (err error) {
+			if isFound = entry.Leaf == leaf; isFound {
+				decoded, err = decode(entry)
+			}
+			return err
+		})
+		if err == nil && isFound {
+			return decoded, nil
 		}
 		firstErr = cmp.Or(firstErr, err)
 	}
-	return nil, errors.Join(fmt.Errorf("%w: no savepoint has that checkpoint of chain %d", engine.ErrVersionExpired, leaf.Chain), firstErr)
+	return decoded, errors.Join(fmt.Errorf("%w: no savepoint has that checkpoint of chain %d", engine.ErrVersionExpired, leaf.Chain), firstErr)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/ledger/v4/account"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/manifest"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/partition"
+	"github.com/corvane-pay/cairn/internal/ledger/v4/pieces"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
@@ -137,11 +138,9 @@ func (c *checkpoint) Height() protocol.BlockHeight { return c.position.Height }
 func (c *checkpoint) Prove() (block, manifestProof []byte, err error) {
 	certified := c.chain.draft.NewCheckpoint(c.chain.ComputeStateHash(), v4.UnfinishedRef{})
 	if certified.ComputeLeaf() != c.leaf.Hash {
-		snapshot, err := c.saver.readSnapshot(c.leaf)
-		if err != nil {
+		if certified, err = decodeSaved(c.saver, c.leaf, false, pieces.DecodeCheckpoint); err != nil {
 			return nil, nil, err
 		}
-		certified = snapshot.ComputeCheckpoint()
 	}
 	return certified.AppendLeafPreimage(nil), c.proof, nil
 }
@@ -209,7 +208,7 @@ func (r *reader) ReadCheckpoint(id protocol.ChainID) (engine.CheckpointLoader, e
 
 // loadSummary needs no read of the store for a checkpoint since the latest savepoint.
 func (c *checkpoint) loadSummary() (engine.CheckpointSummary, error) {
-	snapshot, err := c.saver.readSnapshot(c.leaf)
+	snapshot, err := decodeSaved(c.saver, c.leaf, true, pieces.DecodeEntry)
 	if err != nil {
 		return engine.CheckpointSummary{}, err
 	}

@@ -102,19 +102,19 @@ func (c *Changes) AddSegment(number uint64, data []byte) {
 	c.segments = append(c.segments, pendingSegment{number, data})
 }
 
-// FindSnapshot returns the snapshot with leaf, or nil if c has none. It takes time in proportion to the later additions.
-func (c *Changes) FindSnapshot(leaf manifest.Leaf) (*v4.Snapshot, error) {
+// FindEntry returns the entry with leaf, or nil if c has none. It takes time in proportion to the later additions.
+func (c *Changes) FindEntry(leaf manifest.Leaf) *pieces.Entry {
 	c.mutex.Lock()
 	pages := slices.Clone(c.pages)
 	c.mutex.Unlock()
 	for _, page := range slices.Backward(pages) {
 		for index := range page {
 			if entry := &page[index]; entry.Chain == leaf.Chain && entry.Hash == leaf.Hash {
-				return pieces.DecodeEntry(entry)
+				return entry
 			}
 		}
 	}
-	return nil, nil //nolint:nilnil // Absence is no error.
+	return nil
 }
 
 // sortEntries returns the last entry of each chain, in ascending order.

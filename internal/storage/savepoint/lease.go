@@ -158,12 +158,26 @@ func (l *Lease) ReadPart(leaf manifest.Leaf, index int) ([]byte, error) {
 
 // ReadStoredSnapshot returns the last snapshot of chain that was saved. For an unsaved chain, that is older than its
 // leaf. Only checksums have verified it, so the caller must compare it, or its replay, with a certified leaf.
-func (l *Lease) ReadStoredSnapshot(chain protocol.ChainID) (*v4.Snapshot, error) {
-	var snapshot *v4.Snapshot
-	report, err := scanTables(l.files, l.chainTables, nil, manifest.Range{First: chain, Last: chain}, func(c *cursor) error {
-		entry, err := c.loadEntry()
+func (l *Lease) ReadStoredSnapshot(chain protocol.ChainID) (snapshot *v4.Snapshot, err error) {
+	err = l.VisitStoredEntry(chain, true, func(entry *pieces.Entry) (err error) {
+		snapshot, err = pieces.DecodeEntry(entry)
+		return err
+	})
+	return snapshot, err
+}
+
+// VisitStoredEntry calls visit with the entry of ReadStoredSnapshot, which it must not retain. That has parts only with needsParts.
+func (l *Lease) VisitStoredEntry(chain protocol.ChainID, needsParts bool, visit func(*pieces.Entry) error) error {
+	isFound := false
+	report, err := scanTables(l.files, l.chainTables, nil, manifest.Range{First: chain, Last: chain}, func(c *cursor) (err error) {
+		entry := pieces.Entry{Encoded: c.encoded}
+		if needsParts {
+			entry, err = c.loadEntry()
+		} else {
+			entry.Leaf, err = c.loadLeaf()
+		}
 		if err == nil {
-			snapshot, err = pieces.DecodeEntry(&entry)
+			isFound, err = true, visit(&entry)
 		}
 		if errors.Is(err, pieces.ErrInvalid) {
 			return fmt.Errorf("%w: %w", storage.ErrCorrupt, err)
@@ -171,16 +185,15 @@ func (l *Lease) ReadStoredSnapshot(chain protocol.ChainID) (*v4.Snapshot, error)
 		return err
 	})
 	switch {
-	case err != nil || snapshot != nil:
+	case err != nil:
+	case isFound:
+		return nil
 	case len(report.lostRanges) > 0:
 		err = storage.ErrCorrupt
 	default:
 		err = storage.ErrNotFound
 	}
-	if err != nil {
-		return nil, fmt.Errorf("read the snapshot of chain %d: %w", chain, err)
-	}
-	return snapshot, nil
+	return fmt.Errorf("read the snapshot of chain %d: %w", chain, err)
 }
 
 // ScrubPiece reads all that is stored of a piece, and verifies its leaves against the manifest. It returns the

@@ -12,6 +12,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/lab/fault"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/partition"
+	"github.com/corvane-pay/cairn/internal/ledger/v4/pieces"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 	"github.com/corvane-pay/cairn/internal/storage"
@@ -58,16 +59,25 @@ func (s *Store) AcquireLease(header *protocol.Header) *savepoint.Lease {
 }
 
 // ReadStoredSnapshot is savepoint.Lease.ReadStoredSnapshot for the savepoint at header, or for its conversion.
-func (s *Store) ReadStoredSnapshot(header *protocol.Header, chain protocol.ChainID) (*v4.Snapshot, error) {
+func (s *Store) ReadStoredSnapshot(header *protocol.Header, chain protocol.ChainID) (snapshot *v4.Snapshot, err error) {
+	err = s.VisitStoredEntry(header, chain, true, func(entry *pieces.Entry) (err error) {
+		snapshot, err = pieces.DecodeEntry(entry)
+		return err
+	})
+	return snapshot, err
+}
+
+// VisitStoredEntry is savepoint.Lease.VisitStoredEntry for the savepoint at header, or for its conversion.
+func (s *Store) VisitStoredEntry(header *protocol.Header, chain protocol.ChainID, needsParts bool, visit func(*pieces.Entry) error) error {
 	lease := s.AcquireLease(header)
 	if isConvertible(header) {
 		lease = s.Rows.AcquireLease(header.Height)
 	}
 	if lease == nil {
-		return nil, fmt.Errorf("read the snapshot of chain %d: the savepoint at batch %d is gone", chain, header.Height)
+		return fmt.Errorf("read the snapshot of chain %d: the savepoint at batch %d is gone", chain, header.Height)
 	}
 	defer lease.Release()
-	return lease.ReadStoredSnapshot(chain)
+	return lease.VisitStoredEntry(chain, needsParts, visit)
 }
 
 // Describe returns the argument of SaveSavepoint for the latest batch of p. It does not block.

@@ -147,6 +147,24 @@ func (d *decoder) fillSnapshot(index int, snapshot *v4.Snapshot) {
 	}
 }
 
+// DecodeCheckpoint returns the checkpoint of entry, if it matches entry.Leaf. It needs no parts, so its cost does
+// not grow with the unfinished record. The error wraps ErrInvalid.
+func DecodeCheckpoint(entry *Entry) (checkpoint v4.Checkpoint, err error) {
+	d := decoderPool.Get().(*decoder)
+	defer decoderPool.Put(d)
+	if err := d.decodeEntries(entry.Encoded); err != nil {
+		return checkpoint, err
+	}
+	if len(d.leaves) != 1 || d.leaves[0] != entry.Leaf || d.details[0].kind == KindLeaf {
+		return checkpoint, fmt.Errorf("%w: the entry does not have the checkpoint of chain %d", ErrInvalid, entry.Chain)
+	}
+	checkpoint = d.rows[0].NewCheckpoint(d.digests[0], d.details[0].record)
+	if len(d.messages) > 0 {
+		checkpoint.Unfinished.Root = d.digests[1]
+	}
+	return checkpoint, nil
+}
+
 // ComputeLeaves returns the leaves of the entries of data. The error wraps ErrInvalid.
 func ComputeLeaves(data []byte) ([]manifest.Leaf, error) {
 	d := decoderPool.Get().(*decoder)

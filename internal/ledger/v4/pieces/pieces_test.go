@@ -166,6 +166,25 @@ func TestRecordInTheFormForAnotherLengthIsRejected(t *testing.T) {
 	}
 }
 
+func TestCheckpointIsDecodedWithoutTheParts(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for _, messageCount := range []int{0, 1, v4.UnfinishedChunkMessages, v4.UnfinishedChunkMessages + 1, 10_000} {
+		snapshot := piecestest.DrawAccount(random, 1, messageCount)
+		entry := pieces.Entry{Leaf: piecestest.ComputeLeaf(snapshot)}
+		entry.Encoded, _ = pieces.AppendSnapshot(nil, snapshot)
+
+		checkpoint, err := pieces.DecodeCheckpoint(&entry)
+
+		require.NoError(t, err)
+		require.Equal(t, snapshot.ComputeCheckpoint(), checkpoint)
+		_, err = pieces.DecodeCheckpoint(&pieces.Entry{Leaf: entry.Leaf, Encoded: pieces.AppendLeaf(nil, &entry.Leaf)})
+		require.ErrorIs(t, err, pieces.ErrInvalid)
+		entry.Hash[0] ^= 1
+		_, err = pieces.DecodeCheckpoint(&entry)
+		require.ErrorIs(t, err, pieces.ErrInvalid)
+	}
+}
+
 type failingSink struct{ pieces.Sink }
 
 var errSink = errors.New("the disk is full")
