@@ -45,6 +45,8 @@ An entry without a note applies to every protocol version. The code of versions 
 | [A leader does not collect garbage](leaders-and-collections.md) | |
 | [The leader's cost on small machines](leader-cost.md) | |
 | [Distributing large proposals](proposal-tree.md) | The fixed size threshold is superseded by [leader-cost](leader-cost.md) |
+| [How long a leaf waits for its forwarder](forwarder-wait.md) | |
+| [Shorter batches](shorter-batches.md) | |
 | [Votes and certificates through the tree](votes-through-the-tree.md) | |
 | [Proposals that carry only inputs](input-only-proposals.md) | Built and removed |
 | [Who checks owner signatures](split-signature-checks.md) | |
@@ -63,7 +65,7 @@ An entry without a note applies to every protocol version. The code of versions 
 | [One event loop per partition, and one log per partition](replica.md) | Execution has since [left the loop](execution-off-the-loop.md) |
 | [Executing batches outside the loop](execution-off-the-loop.md) | |
 | [Scheduling a node's work on few cores](compute-slots.md) | |
-| [When a leader proposes](batch-pacing.md) | |
+| [When a leader proposes](batch-pacing.md) | The formula is changed by [shorter-batches](shorter-batches.md) |
 | [Batch size and admission under overload](overload.md) | The batch size rule is superseded by [batch-size](batch-size.md) |
 | [One rule for the size of a batch](batch-size.md) | |
 | [Sharing the mempool between peers](mempool-sharing.md) | |
@@ -193,6 +195,7 @@ An entry without a note applies to every protocol version. The code of versions 
 | [Tests that changed with the fixes for protocol version 3](test-changes-version-3.md) | |
 | [Test networks](test-networks.md) | |
 | [Load generator and benchmarks](load-generator.md) | |
+| [Stalls of the load generator](generator-stalls.md) | |
 | [Checks of a benchmark run](benchmark-checks.md) | |
 | [Aged state at genesis](aged-genesis.md) | |
 | [Measuring one voter of 40 on one machine](voter-benchmark.md) | |
