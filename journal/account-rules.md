@@ -99,7 +99,9 @@ with 297 bytes of body and 2.6 allocations. That is 0.18 cores at 30,000 payment
 - The mempool charged a freeze and a capture to the chain's own share, so an owner that flooded its chain kept both out. A review measured that. Each now has its own share.
 - A faster parser of outcomes, written at the same time, did not know `first_id`, and stopped every restore whose log had a repeat. The simulator found it on most seeds.
 
-After that, 1,200 simulator runs with the rules passed (600 seeds, with and without a forging leader). Of the 5,000 races, captures won 1,790, voids 1,860 and expiry 1,350.
+After the parser's fix, 4,200 simulator runs with the rules passed (2,100 seeds, with and without a forging leader), all before the changes to the totals of holds and to the mempool's shares.
+After those, 120 further seeds passed, and so did the scenarios of stream faults, lost progress records and validators of several nodes with the rules switched on.
+Of the 5,000 races, captures won 1,844, voids 1,779 and expiry 1,377.
 
 ## Limits
 
