@@ -31,6 +31,7 @@ KIND_BYTES = {"TRANSFER": 1, "OPEN_CHAIN": 8, "CREATE_HOLD": 19, "CAPTURE_HOLD":
 IDEMPOTENCY_PREFIX = b"\x80"
 ACCOUNT_KIND_BYTE = b"\x01"
 KEY_LIFETIME_MS = 24 * 60 * 60 * 1000
+MAX_CLOCK_SKEW_SECONDS = 10  # Between the clocks of any two nodes.
 END_OF_STREAM_FLAG = 2
 PAYMENT_KINDS = ("MESSAGE_KIND_CREDIT", "MESSAGE_KIND_REFUND")
 RETRY_DELAY_SECONDS = 0.2
@@ -93,11 +94,16 @@ Result = collections.namedtuple("Result", "status decline_reason error_reason fi
 
 
 class Committee:
-    """One node of each validator. At most fault_limit of them are faulty."""
+    """The validators, of which at most fault_limit are faulty."""
 
-    def __init__(self, nodes, network_id):
-        self.nodes, self.network_id = nodes, network_id
-        self.fault_limit = (len(nodes) - 1) // 3
+    def __init__(self, network, nodes_by_key):
+        """network is a trusted response of GetNetwork. nodes_by_key may lack members, and may have former ones."""
+        keys = [member["key"] for member in network["committee"]["members"]]
+        self.nodes, self.network_id = [nodes_by_key[key] for key in keys if key in nodes_by_key], network["networkId"]
+        self.operation_ttl_ms = int(network["operationTtlMs"])
+        self.fault_limit = (len(keys) - 1) // 3
+        if len(self.nodes) <= self.fault_limit:
+            raise ValueError(f"{len(self.nodes)} of the {len(keys)} members are listed, expected at least {self.fault_limit + 1}")
 
     def execute_operation(self, signer, chain, kind, idempotency_key=None, **fields):
         """Sign and submit an operation, and return the ID of the one that has taken effect. Raise OperationError otherwise."""
@@ -209,7 +215,25 @@ class Feed:
         return True
 
 
-def run_checkout(committee, registrar_key, treasury, treasury_key, user, merchant):
+def capture_hold(committee, archive, resolver_key, payer, hold, amounts):
+    """Return the ID of the capture that has paid hold, now or in an earlier call, or None if the hold was voided or has expired."""
+    try:
+        return committee.execute_operation(resolver_key, payer, "CAPTURE_HOLD", hold=hold, amounts=amounts)
+    except OperationError as error:
+        if error.reason != "ERROR_REASON_HOLD_NOT_OPEN":
+            raise
+    created_ms = int.from_bytes(uuid.UUID(hold).bytes[:6], "big")
+    request = {"chain": payer, "fromMs": created_ms - committee.operation_ttl_ms, "includeEvents": True}
+    for delay in 0, MAX_CLOCK_SKEW_SECONDS:  # A statement ends at the archive's time, which can precede that of the capture's batch.
+        time.sleep(delay)
+        for response in stream_responses(archive, "StreamStatement", request):
+            for row in response["rows"]:
+                if row["kind"] == "ENTRY_KIND_HOLD_CAPTURED" and row["relatedId"] == hold:
+                    return row["operationId"]
+    return None
+
+
+def run_checkout(committee, archive, registrar_key, treasury, treasury_key, user, merchant):
     """Run one customer's first order, and return the ID of its last payment."""
     user_key, merchant_key = Ed25519PrivateKey.generate(), Ed25519PrivateKey.generate()
     for chain, key in (user, user_key), (merchant, merchant_key):
@@ -225,11 +249,8 @@ def run_checkout(committee, registrar_key, treasury, treasury_key, user, merchan
         deadlineMs=time.time_ns() // 1_000_000 + 15 * 60 * 1000, resolver=format_public_key(merchant_key),
     )
     print("hold", hold)
-    print("capture", committee.execute_operation(merchant_key, user, "CAPTURE_HOLD", hold=hold, amounts=[1500, 45]))
-    try:
-        committee.execute_operation(merchant_key, user, "VOID_HOLD", hold=hold)
-    except OperationError as error:
-        print("late void", error.reason)
+    for attempt in "capture", "repeated capture":
+        print(attempt, capture_hold(committee, archive, merchant_key, user, hold, [1500, 45]))
 
     refund = committee.execute_operation(merchant_key, merchant, "TRANSFER", f"refund-{order}", legs=[build_leg(user, 500, order)])
     print("refund", refund)
@@ -261,12 +282,12 @@ def main():
         sys.exit("the feed needs an archive, and nodes.toml lists none")
     archive = next(iter(archives.values()))
     network = archive.call_method("GetNetwork", {})
-    committee = Committee(list(validators.values()), network["networkId"])
+    committee = Committee(network, validators)
 
     registrar_key = read_private_key(tomllib.loads((arguments.network / "keyring.toml").read_text())["registrar_key"])
     treasury_key = read_private_key(arguments.treasury_key_file.read_text())
     try:
-        refund = run_checkout(committee, registrar_key, arguments.treasury, treasury_key, arguments.user, arguments.merchant)
+        refund = run_checkout(committee, archive, registrar_key, arguments.treasury, treasury_key, arguments.user, arguments.merchant)
     except OperationError as error:
         sys.exit(str(error))
 

@@ -28,16 +28,26 @@ class ScriptedValidator:
         return {"results": [{"status": self.status, "declineReason": "", "firstId": "", "credits": []}]}
 
 
+def build_committee(nodes, member_keys=range(4)):
+    return wallet.Committee({"networkId": "", "operationTtlMs": "60000", "committee": {"members": [{"key": key} for key in member_keys]}}, dict(enumerate(nodes)))
+
+
 class CommitteeTest(unittest.TestCase):
+    def test_fault_limit_is_that_of_the_whole_committee(self):
+        nodes = [ScriptedValidator("STATUS_CREDITED")] * 3
+        for member_keys in range(40), range(2, 6):
+            with self.assertRaisesRegex(ValueError, "expected at least"):
+                build_committee(nodes, member_keys)
+
     def test_one_validator_cannot_decide_the_result(self):
         faulty = ScriptedValidator("STATUS_DECLINED")
         nodes = [faulty, ScriptedValidator("STATUS_CREDITED", faulty), ScriptedValidator("STATUS_CREDITED", faulty), ScriptedValidator(None)]
-        self.assertEqual(wallet.Committee(nodes, "").confirm_result({}).status, "STATUS_CREDITED")
+        self.assertEqual(build_committee(nodes).confirm_result({}).status, "STATUS_CREDITED")
 
     def test_one_answer_leaves_the_outcome_unknown(self):
         nodes = [ScriptedValidator("STATUS_CREDITED")] + [ScriptedValidator(None)] * 3
         with mock.patch("pay.RETRY_DURATION_SECONDS", 0.5), self.assertRaisesRegex(wallet.OperationError, "unknown"):
-            wallet.Committee(nodes, "").confirm_result({"kind": "KIND", "id": "ID"})
+            build_committee(nodes).confirm_result({"kind": "KIND", "id": "ID"})
 
 
 class SigningTest(unittest.TestCase):

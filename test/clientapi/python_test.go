@@ -65,9 +65,10 @@ func TestPythonWalletRunsACheckout(t *testing.T) {
 		command.Stderr = &stderr
 		output, err := command.Output()
 		require.NoError(t, err, "%s%s", output, &stderr)
-		deposit := regexp.MustCompile(`\ndeposit (\S+)`).FindSubmatch(output)[1]
-		require.Contains(t, string(output), "repeated deposit "+string(deposit))
-		require.Contains(t, string(output), "late void ERROR_REASON_HOLD_NOT_OPEN")
+		for _, step := range []string{"deposit", "capture"} {
+			first := regexp.MustCompile(`\n(` + step + ` [0-9a-f-]{36})`).FindSubmatch(output)[1]
+			require.Contains(t, string(output), "repeated "+string(first))
+		}
 		require.Equal(t, fmt.Sprintf(`feed: chain %[1]d credit 5000 deposit-%[1]d-1
 feed: chain %[1]d debit 1500 order-%[1]d-1
 feed: chain %[1]d debit 45 order-%[1]d-1

@@ -107,6 +107,10 @@ func newChainCloseCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return network.submitOperation(ctx, client.NewCloseChain(id, client.ChainID(*recipient)), controller, client.SubmitOptions{Wait: wait})
+		closure := client.NewCloseChain(id, client.ChainID(*recipient))
+		if err := network.checkNotClosed(ctx, closure.Target); err != nil {
+			return err
+		}
+		return network.submitOperation(ctx, closure, controller, client.SubmitOptions{Wait: wait})
 	})
 }

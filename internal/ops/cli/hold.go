@@ -43,6 +43,11 @@ func newHoldCreateCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if !*payment.skipsRecipientCheck {
+			if err := network.checkNotClosed(ctx, leg.Recipient, leg.FirstHop()); err != nil {
+				return err
+			}
+		}
 		operation := client.NewHold(payment.getSender(), resolver, time.Time{}, leg)
 		if err := errors.Join(payment.applyIdempotency(operation), network.applyOperationID(operation)); err != nil {
 			return err

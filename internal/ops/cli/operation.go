@@ -30,6 +30,8 @@ type operationReport struct {
 	Error         *errorReport         `json:"error,omitempty"`
 	// Repeated reports that the operation had no effect, and that ID and Status are those of an earlier one with its idempotency key.
 	Repeated bool `json:"repeated,omitempty"`
+	// CreditUnknown reports that no reachable node can tell any more whether that payment was credited or refunded.
+	CreditUnknown bool `json:"credit_unknown,omitempty"`
 	// FirstID is that earlier operation after a "key_conflict".
 	FirstID protocol.OperationID `json:"first_id,omitzero"`
 	// Legs is set for a capture, a closure and a partially refunded transfer, after the wait for credits.
@@ -104,22 +106,30 @@ func (c *connection) submitWithKeys(ctx context.Context, operation *client.Opera
 			break
 		}
 	}
+	report := describeResult(operation, result)
 	if result.IsRepeat() && result.Status == client.StatusSent && errors.Is(err, client.ErrOutcomeUnknown) {
 		printProgress(c.command, "No reachable node has the history that shows whether the first payment was credited or refunded.")
-		err = nil
+		report.CreditUnknown, err = true, nil
 	}
-	report := describeResult(operation, result)
 	switch failure := cairnv1.ConvertError(err); {
 	case failure != nil:
 		report.Error = &errorReport{
 			apiconv.FormatEnum(failure.Reason, "ERROR_REASON_"), apiconv.FormatEnum(failure.Effect, "ERROR_EFFECT_"), failure.Retryable, failure.Message,
 		}
 		err = fmt.Errorf("%w (%s)", err, explainEffect(failure, result.Status, operation.ID))
+		if failure.Is(client.ErrHoldNotOpen) {
+			err = fmt.Errorf(`%w; an earlier capture may have paid it, which "cairn statement %d --events" shows`, err, operation.Chain)
+		}
 		if failure.Is(client.ErrExpired) || failure.Reason == cairnv1.ErrorReason_ERROR_REASON_INVALID_REQUEST {
 			err = errors.Join(err, c.checkLocalClock(ctx, operation.Chain))
 		}
 	case result.DeclineReason == protocol.ResultKeyConflict.String():
 		err = fmt.Errorf("operation %v was declined: %s: operation %v has used the idempotency key with other fields", report.ID, result.DeclineReason, result.FirstID)
+	case result.DeclineReason == protocol.ResultHoldExceeded.String():
+		err = fmt.Errorf(`operation %v was declined: %s: the hold stays open; give one --amount for each leg, at most what "cairn hold list %d" shows`,
+			report.ID, result.DeclineReason, operation.Chain)
+	case result.Status == client.StatusRefunded && operation.Kind == protocol.OperationCloseChain:
+		err = fmt.Errorf("chain %d is closed, but chain %d has refunded the sweep; repeat the command with another --sweep-to", operation.Chain, operation.Target)
 	case result.Status == client.StatusDeclined:
 		err = fmt.Errorf("operation %v was declined: %s", report.ID, result.DeclineReason)
 	case result.Status == client.StatusRefunded:
@@ -144,6 +154,25 @@ func (c *connection) submitWithKeys(ctx context.Context, operation *client.Opera
 		outputErr = fmt.Errorf("operation %v is %s, but its result could not be printed: %w", report.ID, report.Status, outputErr)
 	}
 	return errors.Join(err, outputErr)
+}
+
+// checkNotClosed refuses a new operation that would later pay a closed chain among ids. It only warns
+// about one that may be a retry, whose first result must still be reported.
+func (c *connection) checkNotClosed(ctx context.Context, ids ...client.ChainID) error {
+	states, err := c.readChainKinds(ctx, ids)
+	if err != nil {
+		return err
+	}
+	for _, id := range ids {
+		if !states[id].GetClosed() {
+			continue
+		}
+		if flags := c.command.Flags(); !flags.Changed(operationIDFlag) && !flags.Changed("idempotency-key") {
+			return fmt.Errorf("chain %d is closed, so it would refund the money; nothing was submitted", id)
+		}
+		printProgress(c.command, "Warning: chain %d is closed, and refunds what it is paid from now on.", id)
+	}
+	return nil
 }
 
 // describeResult returns the report of operation, without its error.
