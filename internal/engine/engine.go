@@ -28,6 +28,17 @@ type Engine interface {
 	Close()
 }
 
+// ConvertingEngine is an Engine whose Open can return a ConvertibleExecutor.
+type ConvertingEngine interface {
+	Engine
+	// ConvertSavepoint does the long part of Open for a complete savepoint with Header.Converts. It blocks, and may
+	// run outside the loop while the ConvertibleExecutor serves reads. The error may wrap ErrCorruptSavepoint.
+	ConvertSavepoint() (OpenFunc, error)
+}
+
+// OpenFunc is Engine.Open.
+type OpenFunc func(config ExecutorConfig) (Executor, error)
+
 // SnapshotSource serves the store's savepoints to peers.
 type SnapshotSource interface {
 	// SetUnavailableChains receives each new result of Executor.ListUnavailable (P2, P3).

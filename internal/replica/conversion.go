@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
@@ -15,7 +14,7 @@ const (
 )
 
 // conversion takes a replica from the last batch of protocol version 3 to version 4. It waits until that batch is a
-// complete savepoint, and opens the ledger again, as a restart at any moment would. See docs/internals/upgrade.md.
+// complete savepoint, converts that, and opens the ledger again, as a restart at any moment would. See docs/internals/upgrade.md.
 type conversion struct {
 	replica   *Replica
 	ledger    engine.ConvertibleExecutor
@@ -39,7 +38,7 @@ func (c *conversion) pollSavepoint() {
 	switch r := c.replica; {
 	case r.ledger != c.ledger:
 	case c.ledger.CompleteSavepoint():
-		c.reopenLedger()
+		c.convertSavepoint()
 	case c.shouldRejoin():
 		r.config.Logger.Warn("cannot convert to protocol version 4 without every chain; restoring from peers")
 		r.closeLedger(ErrNotReady)
@@ -55,20 +54,36 @@ func (c *conversion) shouldRejoin() bool {
 		r.machine.HighestCertificate().Header.Height >= c.ledger.NextHeight()
 }
 
+// convertSavepoint takes seconds, in which the replica still answers reads and admits operations.
+func (c *conversion) convertSavepoint() {
+	r := c.replica
+	var open engine.OpenFunc
+	var err error
+	r.startup.storeLoop.Offload(func() { open, err = r.engine.ConvertSavepoint() }, func() {
+		r.runTask(func() {
+			if r.ledger != c.ledger {
+				return
+			}
+			if err == nil {
+				err = c.reopenLedger(open)
+			}
+			if err != nil {
+				r.handleLedgerError(r.ledger, fmt.Errorf("convert to protocol version 4: %w", err))
+			}
+		})
+	})
+}
+
 // reopenLedger keeps the operations of the mempool, which have waited for the drain.
-func (c *conversion) reopenLedger() {
+func (c *conversion) reopenLedger(open engine.OpenFunc) error {
 	r := c.replica
 	r.releaseLedger(ErrNotReady)
-	err := r.openLedger()
+	err := r.openLedgerWith(open)
 	if !r.isParticipating() {
 		r.mempool.Close(ErrNotReady)
 	}
-	switch {
-	case err == nil:
+	if err == nil {
 		r.config.Logger.Info("converted to protocol version 4", "duration_ms", r.config.Loop.Now().Sub(c.startTime).Milliseconds())
-	case errors.Is(err, engine.ErrCorruptSavepoint) && !r.config.Archive:
-		r.config.Logger.Error("cannot convert the stored state; restoring from peers", "error", err)
-	default:
-		r.stopPartition(fmt.Errorf("convert to protocol version 4: %w", err))
 	}
+	return err
 }

@@ -11,7 +11,9 @@ import (
 )
 
 // openLedger opens the store's latest savepoint, which must exist, and starts to apply the log.
-func (r *Replica) openLedger() error {
+func (r *Replica) openLedger() error { return r.openLedgerWith(r.engine.Open) }
+
+func (r *Replica) openLedgerWith(open engine.OpenFunc) error {
 	savepoints := versions.ListSavepoints(r.config.Store)
 	pivot := savepoints[len(savepoints)-1].Certificate
 	if err := r.checkProtocolVersion(pivot.Header.NextEpoch()); err != nil {
@@ -23,7 +25,7 @@ func (r *Replica) openLedger() error {
 			pivot.Header.Height, pivot.Header.ReplayFrom, r.log.FirstHeight(), r.log.NextHeight()-1)
 	}
 	var opened engine.Executor
-	ledger, err := r.engine.Open(engine.ExecutorConfig{
+	ledger, err := open(engine.ExecutorConfig{
 		PreviouslyUnavailable: r.unavailableChains, MayDropLog: r.mayDropLog,
 		OnChainStateChange: func(id protocol.ChainID, state engine.ChainState, cause error) {
 			r.handleLedgerReport(func() {

@@ -33,7 +33,7 @@ type Replica struct {
 	// gate is config.Loop, and guards the fields below. ledgerReports holds the callbacks of its open execution.
 	gate          *eventloop.Gate
 	ledgerReports []func()
-	engine        engine.Engine
+	engine        engine.ConvertingEngine
 
 	// stage says which of failure, ledger and delivery are set.
 	stage    stage

@@ -91,6 +91,19 @@ func (e *Engine) Open(callbacks engine.ExecutorConfig) (engine.Executor, error) 
 			return nil, err
 		}
 	}
+	return e.openState(callbacks, state)
+}
+
+// ConvertSavepoint implements engine.ConvertingEngine.
+func (e *Engine) ConvertSavepoint() (engine.OpenFunc, error) {
+	state, err := e.loadLatest()
+	if err != nil {
+		return nil, err
+	}
+	return func(callbacks engine.ExecutorConfig) (engine.Executor, error) { return e.openState(callbacks, state) }, nil
+}
+
+func (e *Engine) openState(callbacks engine.ExecutorConfig, state *durable.State) (engine.Executor, error) {
 	x := newExecutor(e, callbacks, state)
 	if x.restorer.NextHeight() > state.Certificate.Header.Height {
 		opened, err := x.restorer.Finish()

@@ -8,7 +8,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
-// selectingEngine implements engine.Engine for every protocol version, because a partition can change its version
+// selectingEngine implements engine.ConvertingEngine for every protocol version, because a partition can change its version
 // while a node runs, is down, or searches for a pivot. Its two engines share the store and one statesync.Service,
 // which serves and downloads each savepoint in that savepoint's format. The methods that it does not declare are
 // those of version 4, and only use that service.
@@ -21,7 +21,7 @@ type selectingEngine struct {
 }
 
 // NewEngine returns the engine of a partition. It reads the indexes of the savepoint files.
-func NewEngine(config Config) (engine.Engine, error) {
+func NewEngine(config Config) (engine.ConvertingEngine, error) {
 	latest, err := newVersion4Engine(&config)
 	if err != nil {
 		return nil, err
@@ -67,6 +67,18 @@ func (e *selectingEngine) Open(config engine.ExecutorConfig) (engine.Executor, e
 		e.opened = e.earlier
 	}
 	return e.opened.Open(config)
+}
+
+// ConvertSavepoint implements engine.ConvertingEngine.
+func (e *selectingEngine) ConvertSavepoint() (engine.OpenFunc, error) {
+	open, err := e.Engine.ConvertSavepoint()
+	if err != nil {
+		return nil, err
+	}
+	return func(config engine.ExecutorConfig) (engine.Executor, error) {
+		e.opened = e.Engine
+		return open(config)
+	}, nil
 }
 
 // Restore implements engine.SnapshotSink. Version 3 starts every search, because it only adds callbacks for its own pivots.

@@ -15,7 +15,7 @@ func submitUpgrade(ctx context.Context, network *connection, proposal *governanc
 	startTime, partitionCount, previousLine := time.Now(), network.Network().PartitionCount, ""
 	upgraded, err := governance.SubmitUpgrade(ctx, network.Client, proposal, func(progress governance.UpgradeProgress) {
 		line := fmt.Sprintf("converting: %d of %d partitions run protocol version %d", progress.ConvertedCount, partitionCount, protocol.Version4)
-		if progress.ConvertedCount == 0 && len(progress.Draining) > 0 {
+		if !network.LatestEpoch().HasVersion(protocol.Version4) && len(progress.Draining) > 0 {
 			line = fmt.Sprintf("draining: %d of %d partitions are drained; waiting for %v",
 				partitionCount-len(progress.Draining), partitionCount, progress.Draining)
 		}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 
 	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/async"
@@ -13,9 +15,9 @@ import (
 // ErrDrainCancelled reports that a draining epoch has ended without the upgrade.
 var ErrDrainCancelled = errors.New("the drain was cancelled")
 
-// UpgradeProgress is the state of an upgrade, as of a recent certificate of each partition.
+// UpgradeProgress is the state of an upgrade, as of the latest certificate that each partition has returned.
 type UpgradeProgress struct {
-	// Draining lists the partitions that are not drained, or that do not answer.
+	// Draining lists the partitions that have not been drained yet.
 	Draining []protocol.PartitionID
 	// ConvertedCount partitions have certified a batch of protocol version 4.
 	ConvertedCount int
@@ -37,14 +39,14 @@ func SubmitUpgrade(ctx context.Context, network *client.Client, proposal *Propos
 			return nil, err
 		}
 	}
-	drain := proposal.Committee
+	drainEpoch, headers := proposal.Committee.Epoch, make([]protocol.Header, network.Network().PartitionCount)
 	for {
-		progress, endedCount := collectProgress(ctx, network, drain.Epoch)
-		if endedCount == network.Network().PartitionCount {
+		updateHeaders(ctx, network, headers)
+		if !slices.ContainsFunc(headers, func(header protocol.Header) bool { return header.Epoch <= drainEpoch }) {
 			break
 		}
-		if ctx.Err() == nil && network.LatestEpoch().Epoch <= drain.Epoch+1 && !proposal.isCancelledBy(network.LatestEpoch()) {
-			report(progress)
+		if !proposal.isCancelledBy(network.LatestEpoch()) {
+			report(summarizeProgress(headers))
 		}
 		if async.Sleep(ctx, pollInterval) != nil {
 			return nil, fmt.Errorf("the drain has started, and the validators end it without this command; repeat it to see the result: %w", context.Cause(ctx))
@@ -71,21 +73,28 @@ func (p *Proposal) isEqualRecord(first, second *protocol.EpochRecord) bool {
 	return first.ComputeDigest(p.Network) == second.ComputeDigest(p.Network)
 }
 
-// collectProgress also counts the partitions that have certified a batch after the draining epoch.
-func collectProgress(ctx context.Context, network *client.Client, drainEpoch protocol.Epoch) (progress UpgradeProgress, endedCount int) {
-	for partition := range protocol.PartitionID(network.Network().PartitionCount) {
-		readContext, cancel := context.WithTimeout(ctx, statusTimeout)
-		certificate, err := network.GetCertificate(readContext, partition, client.ReadOptions{})
-		cancel()
-		switch {
-		case err == nil && certificate.Header.Epoch > drainEpoch:
-			endedCount++
-			if certificate.Header.HasVersion(protocol.Version4) {
-				progress.ConvertedCount++
+// updateHeaders keeps the earlier header of a partition that does not answer.
+func updateHeaders(ctx context.Context, network *client.Client, headers []protocol.Header) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	for partition := range headers {
+		calls.Go(func() {
+			if certificate, err := network.GetCertificate(ctx, protocol.PartitionID(partition), client.ReadOptions{}); err == nil {
+				headers[partition] = certificate.Header
 			}
-		case err != nil || certificate.Header.DrainedSince == 0:
-			progress.Draining = append(progress.Draining, partition)
+		})
+	}
+	calls.Wait()
+}
+
+func summarizeProgress(headers []protocol.Header) (progress UpgradeProgress) {
+	for partition, header := range headers {
+		if header.HasVersion(protocol.Version4) {
+			progress.ConvertedCount++
+		} else if header.DrainedSince == 0 {
+			progress.Draining = append(progress.Draining, protocol.PartitionID(partition))
 		}
 	}
-	return progress, endedCount
+	return progress
 }
