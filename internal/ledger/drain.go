@@ -6,6 +6,12 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
+// IsDrained reports whether the latest batch is drained, and leaves its draining epoch in force.
+func (l *Ledger) IsDrained() bool {
+	header := &l.committed.certificate.Header
+	return header.DrainedSince != 0 && !header.SwitchesEpoch
+}
+
 // ComputeDrainedSince returns Header.DrainedSince for execution, which is not committed yet.
 func (l *Ledger) ComputeDrainedSince(execution *Execution) (protocol.Timestamp, error) {
 	context, parent := execution.context, &l.committed.certificate.Header

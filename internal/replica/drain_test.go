@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/engine"
+	v3 "github.com/corvane-pay/cairn/internal/engine/v3"
 	"github.com/corvane-pay/cairn/internal/engine/versions"
 	"github.com/corvane-pay/cairn/internal/lab/fault"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -164,6 +165,37 @@ func TestVotersRejectABatchThatBreaksTheRulesOfADrain(t *testing.T) {
 		require.ErrorIs(t, err, engine.ErrInvalidBatch, expectedError)
 		require.ErrorContains(t, err, expectedError)
 	}
+}
+
+func TestRepeatedAckCannotEndADrainedInterval(t *testing.T) {
+	c := launchVersion3Cluster(t)
+	n := c.nodes[0]
+	require.NoError(t, n.submitOperation(c.newTransfer(0, 1, 0)).Err)
+	c.startDrain(30)
+	c.waitUntil("drained batch", func() bool { return n.follower.applied.Header.DrainedSince != 0 && !n.gate.IsClosed() })
+
+	header := n.follower.applied.Header
+	header.Height++
+	header.ReplayFrom, header.DrainedSince = header.Height, 0
+	forged := c.committee.CertifyBatch(header, &protocol.Body{IncomingAcks: []protocol.Ack{{Sender: 0, Recipient: 1, Sequence: 1}}})
+	forged.Certificate.Header.Epoch = header.Epoch
+	batch, err := n.decodeBatch(forged.Certificate, forged.Summary.Encoded)
+	require.NoError(t, err)
+	_, err = n.ledger.Execute(&batch.Certificate.Header, batch.Body)
+	require.ErrorContains(t, err, "it has an ack, although its parent is drained")
+}
+
+func TestOperationsOfVersion4WaitForTheConversion(t *testing.T) {
+	c := launchVersion3Cluster(t)
+	n := c.nodes[0]
+	c.startDrain(30)
+	c.waitUntil("upgrade", func() bool { return n.config.Verifier.LatestEpoch().HasVersion(protocol.Version4) })
+	keyed := c.newTransfer(0, 1, 0)
+	keyed.Idempotency = &protocol.Idempotency{Key: []byte("order-1"), Lifetime: time.Minute}
+
+	require.IsType(t, &v3.Executor{}, n.ledger)
+	require.NoError(t, n.submitOperation(c.signOperation(*keyed)).Err)
+	n.requireBalances(999, 1001)
 }
 
 func TestNodeWithAStoppedChainRejoinsInsteadOfConverting(t *testing.T) {

@@ -74,7 +74,12 @@ func TestVersion3NetworkDrainsAndConvertsUnderLoad(t *testing.T) {
 
 	// A forced drain cannot finish while delivery is held. The node of the released build stops before it.
 	outdated, cancelled := n.ListValidatorNodes(3), n.proposeVersion4("--drain-timeout", "1s")
-	n.requireFailure("upgrade these nodes first.*validator-3.*nothing was submitted", "committee", "submit", cancelled)
+	unsigned := filepath.Join(n.Path, "unsigned.json")
+	runCurrent(t, "committee", "propose", "--protocol-version", "4", "--output", unsigned)
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		_, stderr, _ := harness.RunCommand(n.NewContext(), "committee", "submit", unsigned)
+		require.Regexp(c, "upgrade these nodes first.*validator-3.*nothing was submitted", stderr)
+	}, harness.Timeout, pollInterval)
 	n.requireFailure("the drain was cancelled", "committee", "submit", cancelled, "--force")
 	n.requireFailure("the drain was cancelled", "committee", "submit", cancelled)
 	require.EventuallyWithT(t, func(c *assert.CollectT) {

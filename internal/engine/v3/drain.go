@@ -1,6 +1,7 @@
 package v3
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -62,6 +63,9 @@ func (x *Executor) checkDrain(header *protocol.Header, executed *execution) erro
 		err = fmt.Errorf("its conversion flag is %t, expected %t", header.Converts, converts)
 	case converts && drainedSince == 0:
 		err = fmt.Errorf("it switches to protocol version %d, but is not drained", protocol.Version4)
+	case x.IsDrained() && len(executed.body.decoded.IncomingAcks) > 0:
+		// With repeated acks, one faulty leader at a time could keep the drained intervals apart.
+		err = errors.New("it has an ack, although its parent is drained")
 	case epoch.IsDraining():
 		err = checkOnlyCommitteeChanges(executed.body)
 	}

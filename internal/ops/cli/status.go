@@ -25,17 +25,19 @@ const maxPrintedCauses = 5
 const nodeStatusTimeout = 2 * time.Second
 
 type statusReport struct {
-	Name         string                       `json:"name"`
-	NetworkID    protocol.Hash                `json:"network_id"`
-	Epoch        uint64                       `json:"epoch"`
-	Members      int                          `json:"members"`
-	Quorum       int                          `json:"quorum"`
-	Margin       int                          `json:"margin"`
-	Partitions   []netstatus.PartitionSummary `json:"partitions"`
-	Validators   []validatorReport            `json:"validators"`
-	Archives     []validatorReport            `json:"archives,omitempty"`
-	Problems     health.Problems              `json:"problems"`
-	Reservations []netstatus.Reservation      `json:"reservations,omitempty"`
+	Name            string                       `json:"name"`
+	NetworkID       protocol.Hash                `json:"network_id"`
+	Epoch           uint64                       `json:"epoch"`
+	ProtocolVersion uint32                       `json:"protocol_version"`
+	IsDraining      bool                         `json:"draining,omitempty"`
+	Members         int                          `json:"members"`
+	Quorum          int                          `json:"quorum"`
+	Margin          int                          `json:"margin"`
+	Partitions      []netstatus.PartitionSummary `json:"partitions"`
+	Validators      []validatorReport            `json:"validators"`
+	Archives        []validatorReport            `json:"archives,omitempty"`
+	Problems        health.Problems              `json:"problems"`
+	Reservations    []netstatus.Reservation      `json:"reservations,omitempty"`
 	// Wipe assesses the validators in --can-wipe together with the reserved ones.
 	Wipe *netstatus.WipeAssessment `json:"wipe,omitempty"`
 }
@@ -92,6 +94,7 @@ func buildStatusReport(network *connection, survey *netstatus.Survey) *statusRep
 	committee := survey.Committee
 	report := &statusReport{
 		Name: network.Genesis().Name, NetworkID: network.Network().ID, Epoch: uint64(committee.Epoch),
+		ProtocolVersion: committee.ProtocolVersion, IsDraining: committee.IsDraining(),
 		Members: len(committee.Members), Quorum: committee.Quorum(), Margin: committee.Margin(), Partitions: survey.SummarizePartitions(),
 		Problems: survey.ListProblems(), Reservations: survey.ListReservations(),
 	}
@@ -115,6 +118,9 @@ func buildStatusReport(network *connection, survey *netstatus.Survey) *statusRep
 
 func (r *statusReport) printText(output io.Writer) {
 	fmt.Fprintf(output, "%s: epoch %d, %d members, quorum %d, durability margin %d\n\n", r.Name, r.Epoch, r.Members, r.Quorum, r.Margin)
+	if r.IsDraining {
+		fmt.Fprint(output, "Payments wait while the network drains for protocol version 4.\n\n")
+	}
 	fmt.Fprintln(output, "PARTITION\tBATCH\tLEADER\tVOTERS\tCHAINS\tOUTBOX\tOLDEST UNDELIVERED\tOLDEST UNCOVERED")
 	for _, partition := range r.Partitions {
 		note := ""
