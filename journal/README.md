@@ -25,6 +25,7 @@ An entry without a note applies to every protocol version. The code of versions 
 | [The audit of protocol version 4](audit-version-4.md) | Version 4 |
 | [The account rules in the API, the client and the commands](account-rules-for-users.md) | Version 4 |
 | [History on version 4](version-4-history.md) | Version 4 |
+| [Draining a network for its upgrade](drain.md) | Versions 3 to 4 |
 | [Converting a drained partition](conversion.md) | Versions 3 to 4 |
 | [An independent review of version 4's libraries](version-4-review.md) | Version 4 |
 | [An independent review of version 4's storage and rejoin](version-4-storage-review.md) | Version 4 |
