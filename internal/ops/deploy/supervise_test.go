@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 	"time"
 
@@ -45,6 +46,28 @@ func TestFailedStartIsRetried(t *testing.T) {
 		_, err := os.Stat(filepath.Join(process.directory, ProcessIDFile))
 		return err == nil
 	}, time.Minute, 10*time.Millisecond)
+	cancel()
+	require.NoError(t, <-result)
+}
+
+func TestSignalReachesOnlyARunningNode(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	directory, result := t.TempDir(), make(chan error, 1)
+	process := &nodeProcess{
+		executable: filepath.Join(directory, "node"), directory: directory, logger: slog.New(slog.DiscardHandler), requests: make(chan stateRequest),
+	}
+	require.NoError(t, os.WriteFile(process.executable, []byte("#!/bin/sh\nexec cat\n"), 0o700))
+	go func() { result <- process.superviseNode(ctx) }()
+	require.NoError(t, process.requestState(ctx, stateRequest{shouldRun: true}))
+	processID := process.processID.Load()
+
+	require.NoError(t, process.requestState(ctx, stateRequest{signal: syscall.SIGSTOP}))
+	require.NoError(t, process.requestState(ctx, stateRequest{signal: syscall.SIGCONT}))
+	require.Equal(t, processID, process.processID.Load())
+
+	require.NoError(t, process.requestState(ctx, stateRequest{}))
+	require.ErrorContains(t, process.requestState(ctx, stateRequest{signal: syscall.SIGSTOP}), "not running")
 	cancel()
 	require.NoError(t, <-result)
 }
