@@ -3,27 +3,47 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 )
 
-var errKeyFound = errors.New("the scan has found a key")
+var errScanComplete = errors.New("the scan has read its first key")
 
-// DeleteChannelState deletes the heads, the manifest and the pages other than records that protocol versions 1 to 3
-// have stored. No savepoint of those versions may be listed. Its time does not depend on their size.
-func (p *PartitionStore) DeleteChannelState() error {
-	// The deletion is atomic, so a store without a manifest has nothing left.
-	err := p.engine.Scan(p.appendPrefix(nil, spaceManifestPage), func(_, _ []byte) error { return errKeyFound })
-	if !errors.Is(err, errKeyFound) {
-		return err
-	}
+// listChannelRanges returns the keys that only protocol versions 1 to 3 use. Each range starts with the prefix of its key space.
+func (p *PartitionStore) listChannelRanges() []KeyRange {
 	// Version 4 has the maps of its partition under further kinds of the admin chain, which has the highest ID.
 	firstKept := p.LocatePage(protocol.AdminChain, chain.MapKindCount, merkle.Ref{})
 	ranges := []KeyRange{{p.appendPrefix(nil, spacePage), firstKept[:]}}
 	for _, space := range [...]keySpace{spaceManifestPage, spaceHead, spaceColdChannelPage} {
 		ranges = append(ranges, computePrefixRange(p.appendPrefix(nil, space)))
+	}
+	return ranges
+}
+
+// RemoveChannelKeys returns keys without those that DeleteChannelState deletes, and modifies the slice.
+func (p *PartitionStore) RemoveChannelKeys(keys []Key) []Key {
+	ranges := p.listChannelRanges()
+	return slices.DeleteFunc(keys, func(key Key) bool { return containsKey(ranges, key[:]) })
+}
+
+// DeleteChannelState deletes the heads, the manifest and the pages other than records that protocol versions 1 to 3
+// have stored. No savepoint of those versions may be listed. Its time does not depend on their size.
+func (p *PartitionStore) DeleteChannelState() error {
+	ranges, isFound := p.listChannelRanges(), false
+	for _, scanned := range ranges {
+		err := p.engine.Scan(scanned.Start, func(key, _ []byte) error {
+			isFound = isFound || containsKey(ranges, key)
+			return errScanComplete
+		})
+		if err != nil && !errors.Is(err, errScanComplete) {
+			return fmt.Errorf("find the state of protocol version 3 in partition %d: %w", p.partition, err)
+		}
+	}
+	if !isFound {
+		return nil
 	}
 	p.writeMutex.Lock()
 	defer p.writeMutex.Unlock()

@@ -44,10 +44,11 @@ func TestDeleteChannelStateReleasesItsSpaceAndKeepsTheRest(t *testing.T) {
 		return keys
 	}
 
+	kept := []Key{p.LocatePage(protocol.AdminChain, chain.MapKindCount, merkle.Ref{}), p.LocatePage(1, chain.MapRecords, merkle.Ref{})}
+	require.Equal(t, kept, p.RemoveChannelKeys(listKeys(p)))
 	for range 2 {
 		require.NoError(t, p.DeleteChannelState())
 	}
-	kept := []Key{p.LocatePage(protocol.AdminChain, chain.MapKindCount, merkle.Ref{}), p.LocatePage(1, chain.MapRecords, merkle.Ref{})}
 	require.Equal(t, kept, listKeys(p))
 	require.Len(t, listKeys(stores[1]), 4+3*chainCount)
 

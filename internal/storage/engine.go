@@ -1,5 +1,10 @@
 package storage
 
+import (
+	"bytes"
+	"slices"
+)
+
 // Mutation sets Key to Value, or deletes Key if Value is nil.
 type Mutation struct{ Key, Value []byte }
 
@@ -8,6 +13,10 @@ type KeyRange struct{ Start, End []byte }
 
 // computePrefixRange returns the keys that start with prefix, which must have a byte below 0xff.
 func computePrefixRange(prefix []byte) KeyRange { return KeyRange{prefix, computeUpperBound(prefix)} }
+
+func containsKey(ranges []KeyRange, key []byte) bool {
+	return slices.ContainsFunc(ranges, func(r KeyRange) bool { return bytes.Compare(r.Start, key) <= 0 && bytes.Compare(key, r.End) < 0 })
+}
 
 // Engine is an ordered key-value store. After a crash it holds a prefix of its
 // writes and ingestions that includes every write before the last successful Sync.

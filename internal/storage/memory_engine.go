@@ -98,7 +98,7 @@ func (e *MemoryEngine) DeleteRanges(ranges []KeyRange) error {
 	defer e.mutex.Unlock()
 	var deletions []Mutation
 	for key := range e.values {
-		if slices.ContainsFunc(ranges, func(r KeyRange) bool { return string(r.Start) <= key && key < string(r.End) }) {
+		if containsKey(ranges, []byte(key)) {
 			deletions = append(deletions, Mutation{Key: []byte(key)})
 		}
 	}

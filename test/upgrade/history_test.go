@@ -41,9 +41,9 @@ type historyNetwork struct {
 	payments []sentPayment
 }
 
-func launchHistoryNetwork(t *testing.T) *historyNetwork {
+func launchHistoryNetwork(t *testing.T, snapshotInterval time.Duration) *historyNetwork {
 	n := &historyNetwork{releasedNetwork: launchReleasedNetwork(t, harness.Version3Commit,
-		"--partitions", "2", "--history-url", "file://"+harness.CreateDirectory(t), "--history-snapshot-interval", "2s")}
+		"--partitions", "2", "--history-url", "file://"+harness.CreateDirectory(t), "--history-snapshot-interval", snapshotInterval.String())}
 	n.applyAction(n.Kill, n.ListNodes())
 	n.requireStartFromOwnData(n.Network.Network, n.ListNodes())
 	n.client = n.NewClient()
@@ -142,7 +142,7 @@ func (n *historyNetwork) getArchiveConfig() string {
 }
 
 func TestHistorySpansTheConversion(t *testing.T) {
-	n := launchHistoryNetwork(t)
+	n := launchHistoryNetwork(t, 2*time.Second)
 	direct, viaPayer := client.Leg{Recipient: payeeChain, Amount: 1}, client.Leg{Recipient: payeeChain, Amount: 2, HasVia: true, Via: payerChain}
 	relayed, unopened := client.Leg{Recipient: payeeChain, Amount: 3, HasVia: true, Via: relayChain}, client.Leg{Recipient: placeholderChain, Amount: 4}
 	n.sendPayment(direct, client.StatusCredited)
@@ -209,9 +209,9 @@ func TestHistorySpansTheConversion(t *testing.T) {
 	runCurrent(t, "archive", "verify", "--config", n.getArchiveConfig())
 }
 
-// The stores end within the upgrade, so the recovered network has version 3 again.
-func TestRecoveryFromTheStoreUndoesTheConversion(t *testing.T) {
-	n := launchHistoryNetwork(t)
+// The first recovery ends before the upgrade, so the network has version 3 again. The second one executes the conversion.
+func TestRecoveryFromTheStoreUndoesOrRepeatsTheConversion(t *testing.T) {
+	n := launchHistoryNetwork(t, 24*time.Hour)
 	direct := client.Leg{Recipient: payeeChain, Amount: 1}
 	n.sendPayment(direct, client.StatusCredited)
 	before := time.Now().UTC()
@@ -219,25 +219,33 @@ func TestRecoveryFromTheStoreUndoesTheConversion(t *testing.T) {
 	n.submitOperation(n.SignAsOwner(client.NewTransfer(payerChain, direct)))
 	require.EqualValues(t, 2, n.waitUntilRecoverable(time.Now()).Epoch)
 
+	n.recoverNetwork("--before", before.Format(time.RFC3339Nano))
+	n.convertToVersion4()
+	n.sendPayment(direct, client.StatusCredited)
+
+	n.waitUntilRecoverable(time.Now())
+	n.recoverNetwork()
+	n.sendPayment(direct, client.StatusCredited)
+	n.requireSameAnswers()
+	require.Len(t, n.readStatementRows(payeeChain), 3)
+	require.True(t, n.RequireCleanAudit(audit.Options{}).FromGenesis)
+}
+
+// recoverNetwork erases every node, and resumes from the history store. flags are those of `archive recover`.
+func (n *historyNetwork) recoverNetwork(flags ...string) {
 	n.applyAction(n.EraseData, n.ListNodes())
 	for _, node := range n.ListNodes() {
-		require.NoError(t, os.RemoveAll(node.GetPath("launched")))
-		require.NoError(t, os.RemoveAll(node.GetPath(testnet.TraceFile))) // The lost batches are certified again.
+		require.NoError(n.t, os.RemoveAll(node.GetPath("launched")))
+		require.NoError(n.t, os.RemoveAll(node.GetPath(testnet.TraceFile))) // The lost batches are certified again.
 	}
 	var applied struct {
 		RecoveryID string `json:"recovery_id"`
 	}
-	output := runCurrent(t, "archive", "recover", "--apply", "--json", "--before", before.Format(time.RFC3339Nano), "--config", n.getArchiveConfig())
-	require.NoError(t, json.Unmarshal([]byte(output), &applied))
+	output := runCurrent(n.t, append([]string{"archive", "recover", "--apply", "--json", "--config", n.getArchiveConfig()}, flags...)...)
+	require.NoError(n.t, json.Unmarshal([]byte(output), &applied))
 	n.applyAction(n.Start, n.ListNodes())
 	n.resumeNetwork(applied.RecoveryID, n.ListValidatorNodes(0)[0])
-
 	n.client = n.NewClient()
-	n.convertToVersion4()
-	n.sendPayment(direct, client.StatusCredited)
-	n.requireSameAnswers()
-	require.Len(t, n.readStatementRows(payeeChain), 2)
-	require.True(t, n.RequireCleanAudit(audit.Options{}).FromGenesis)
 }
 
 func (n *historyNetwork) resumeNetwork(recoveryID string, validator localnet.Node) {

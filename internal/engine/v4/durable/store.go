@@ -118,7 +118,11 @@ func (s *Store) CommitRestore(
 	if err := restore.Finish(description); err != nil {
 		return err
 	}
-	if err := s.Pages.CommitRestore(s.buildCommitRecord(certificate), unreferenced); err != nil {
+	if err := s.Pages.CommitRestore(s.buildCommitRecord(certificate), s.Pages.RemoveChannelKeys(unreferenced)); err != nil {
+		return err
+	}
+	s.isEarlierStateDeleted.Store(false) // The node may have missed the conversion.
+	if err := s.deleteEarlierState(); err != nil {
 		return err
 	}
 	return s.Rows.Prune(0)
