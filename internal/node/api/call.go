@@ -111,6 +111,8 @@ type responseWriter struct {
 	hasBufferedData bool
 	// releaseReadSlot precedes each write, so that no read slot is held while the client is slow.
 	releaseReadSlot func()
+	// slotDeadline is the end of the turn with the read slot, or zero without one.
+	slotDeadline time.Time
 }
 
 func (w *responseWriter) Write(data []byte) (total int, err error) {

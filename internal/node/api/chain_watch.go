@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"container/heap"
 	"context"
 	"fmt"
@@ -21,6 +22,9 @@ const (
 	idleWatchInterval = time.Second
 	// maxUpdateBytes ends a response of WatchChains.
 	maxUpdateBytes = 128 << 10
+	// minUnsentBytes is how much a stream builds before it writes, which ends its turn with the read slot. Each chain
+	// adds a quarter of the itemBytes that the request has reserved for it.
+	minUnsentBytes = historyStreamBytes / 2
 )
 
 // chainWatch serves one stream of WatchChain or WatchChains from a local partition.
@@ -40,6 +44,10 @@ type chainWatch struct {
 	sendUpdates func([]*cairnv1.WatchChainResponse) error
 	// sendCursor, which only a stream of one chain has, moves the cursor past the batches without a block.
 	sendCursor func(*cairnv1.WatchChainResponse) error
+
+	// unsent holds arguments for sendUpdates, with unsentBytes of estimateBlockBytes.
+	unsent      [][]*cairnv1.WatchChainResponse
+	unsentBytes int64
 }
 
 // chainWalk is one chain in one round.
@@ -103,7 +111,8 @@ func (w *chainWatch) runRound(ctx context.Context, ids []protocol.ChainID, minim
 	defer releaseStreamSlot(ctx)
 	heights, err := w.findBatches(ctx, walks)
 	if err == nil {
-		err = w.sendBatches(ctx, walks, heights)
+		err = w.queueBatches(ctx, walks, heights)
+		err = cmp.Or(w.flushUpdates(), err) // The client gets the blocks before a batch that cannot be read.
 	}
 	if err != nil {
 		return err
@@ -219,8 +228,8 @@ func (w *chainWatch) loadBatch(ctx context.Context, height protocol.BatchHeight)
 	return w.cache.loadBatch(batchKey{w.partition.id, height}, func() (formats.BlockIndex, error) { return w.partition.readBlockIndex(height) })
 }
 
-// sendBatches sends the blocks of walks in the batches of findBatches.
-func (w *chainWatch) sendBatches(ctx context.Context, walks []*chainWalk, heights []protocol.BatchHeight) error {
+// queueBatches queues the blocks of walks in the batches of findBatches.
+func (w *chainWatch) queueBatches(ctx context.Context, walks []*chainWalk, heights []protocol.BatchHeight) error {
 	latest := make(map[protocol.ChainID]protocol.BatchHeight, len(walks))
 	for _, walk := range walks {
 		latest[walk.id] = walk.latest
@@ -240,15 +249,35 @@ func (w *chainWatch) sendBatches(ctx context.Context, walks []*chainWalk, height
 				ids = append(ids, id)
 			}
 		}
-		if err := w.sendBlocks(ctx, batch, ids); err != nil {
+		if err := w.queueBlocks(ctx, batch, ids); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// sendBlocks sends the blocks that ids have in batch.
-func (w *chainWatch) sendBlocks(ctx context.Context, batch *cachedBatch, ids []protocol.ChainID) error {
+// queueUpdates passes updates to sendUpdates now, or together with later ones.
+func (w *chainWatch) queueUpdates(updates []*cairnv1.WatchChainResponse, byteCount int64) error {
+	w.unsent, w.unsentBytes = append(w.unsent, updates), w.unsentBytes+byteCount
+	if w.unsentBytes < minUnsentBytes+int64(len(w.cursors))*itemBytes/4 {
+		return nil
+	}
+	return w.flushUpdates()
+}
+
+func (w *chainWatch) flushUpdates() error {
+	unsent := w.unsent
+	w.unsent, w.unsentBytes = nil, 0
+	for _, updates := range unsent {
+		if err := w.sendUpdates(updates); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// queueBlocks queues the blocks that ids have in batch.
+func (w *chainWatch) queueBlocks(ctx context.Context, batch *cachedBatch, ids []protocol.ChainID) error {
 	var updates []*cairnv1.WatchChainResponse
 	var byteCount int64
 	for _, id := range ids {
@@ -257,7 +286,7 @@ func (w *chainWatch) sendBlocks(ctx context.Context, batch *cachedBatch, ids []p
 			continue
 		}
 		if byteCount >= maxUpdateBytes {
-			if err := w.sendUpdates(updates); err != nil {
+			if err := w.queueUpdates(updates, byteCount); err != nil {
 				return err
 			}
 			if err := renewStreamSlot(ctx); err != nil {
@@ -272,7 +301,7 @@ func (w *chainWatch) sendBlocks(ctx context.Context, batch *cachedBatch, ids []p
 		updates = append(updates, update)
 		byteCount += estimateBlockBytes(blocks[0].Block)
 	}
-	return w.sendUpdates(updates)
+	return w.queueUpdates(updates, byteCount)
 }
 
 // describeBlocks returns the response for all blocks of one chain in batch.

@@ -61,14 +61,25 @@ func (s *lazyReadSlot) renewSlot(ctx context.Context) error {
 	return s.acquireSlot(ctx)
 }
 
-// renewStreamSlot is acquireReadSlot for the next step of a stream, which first lets the client's other calls run.
-// The stream keeps the slot until it has encoded a response, or until releaseStreamSlot.
+// streamSlotDuration is how long a stream keeps its read slot over several steps. A turn for each
+// step would give a stream with a backlog one step for every round of the client's other streams.
+const streamSlotDuration = 2 * time.Millisecond
+
+// renewStreamSlot is acquireReadSlot for the next step of a stream, which first lets the client's other calls run
+// if its turn is over. The stream keeps the slot until it has encoded a response, or until releaseStreamSlot.
 func renewStreamSlot(ctx context.Context) error {
 	writer := getCall(ctx).writer
+	if time.Now().Before(writer.slotDeadline) {
+		return ctx.Err()
+	}
 	writer.releaseReadSlot()
 	release, err := acquireReadSlot(ctx)
 	if err == nil {
-		writer.releaseReadSlot = release
+		writer.slotDeadline = time.Now().Add(streamSlotDuration)
+		writer.releaseReadSlot = func() {
+			writer.slotDeadline = time.Time{}
+			release()
+		}
 	}
 	return err
 }

@@ -23,7 +23,7 @@ const (
 const (
 	throttleInterval = 100 * time.Millisecond
 	// maxBusyShare is the part of its cores above which a node slows reads, and minReadShare the part that they always get.
-	maxBusyShare = 0.7
+	maxBusyShare = 0.8
 	minReadShare = 0.1
 	// readRateFactor is the growth of the permitted rate in an interval with spare CPU time.
 	readRateFactor = 1.1

@@ -80,7 +80,7 @@ func TestReadsGetTheCPUTimeThatVotingLeaves(t *testing.T) {
 		require.Zero(t, modestRefusals)
 	})
 	t.Run("busy node", func(t *testing.T) {
-		readCores, floodRefusals, modestRefusals := runThrottledLoad(t, 1.5, 2)
+		readCores, floodRefusals, modestRefusals := runThrottledLoad(t, 1.7, 2)
 		require.InDelta(t, 2*2*minReadShare, readCores, 0.02)
 		require.Positive(t, floodRefusals)
 		require.Zero(t, modestRefusals)

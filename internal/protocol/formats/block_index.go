@@ -1,6 +1,8 @@
 package formats
 
 import (
+	"slices"
+
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
@@ -18,7 +20,7 @@ type BlockIndex interface {
 	ProveChainBlocks(id protocol.ChainID) []*protocol.BlockProof
 }
 
-// NewBlockIndex checks encoded against the header of certificate, and retains it.
+// NewBlockIndex checks encoded against the header of certificate, and may retain it.
 func NewBlockIndex(network *protocol.Network, certificate *protocol.Certificate, encoded []byte) (BlockIndex, error) {
 	if !certificate.Header.HasVersion(protocol.Version4) {
 		return protocol.NewBlockIndex(certificate, encoded)
@@ -27,54 +29,59 @@ func NewBlockIndex(network *protocol.Network, certificate *protocol.Certificate,
 	if err != nil {
 		return nil, err
 	}
+	blockCount := len(original.Blocks)
 	index := &originalIndex{
-		certificate: certificate, batch: original, tree: merkle.NewListTree(original.BlockHashes),
-		sequenceOffsets: make([]int, 0, len(original.Blocks)),
+		certificate: certificate, tree: merkle.NewListTree(slices.Clone(original.BlockHashes)),
+		chains: make([]protocol.ChainID, blockCount), offsets: make([]blockOffsets, 1, blockCount+1), blocks: make([]byte, 0, len(encoded)),
 	}
 	for _, outgoing := range original.IterateOutgoing(&network.Parameters) {
-		index.sequenceOffsets = append(index.sequenceOffsets, len(index.sequences))
+		block := &original.Blocks[len(index.offsets)-1]
+		index.chains[len(index.offsets)-1], index.blocks = block.Chain, block.AppendTo(index.blocks)
 		for position := range outgoing {
 			index.sequences = append(index.sequences, outgoing[position].Sequence)
 		}
+		index.offsets = append(index.offsets, blockOffsets{uint32(len(index.blocks)), uint32(len(index.sequences))})
 	}
 	return index, nil
 }
 
-// originalIndex is the BlockIndex of version 4.
+// originalIndex is the BlockIndex of version 4. It keeps the blocks encoded, which takes about a quarter of the memory.
 type originalIndex struct {
 	certificate *protocol.Certificate
-	batch       *v4.Batch
 	tree        merkle.ListTree
-	// sequences holds those of all outgoing messages, and sequenceOffsets the index of each block's first.
-	sequences       []protocol.Sequence
-	sequenceOffsets []int
+	// chains has an element for each block, and offsets one more.
+	chains  []protocol.ChainID
+	offsets []blockOffsets
+	blocks  []byte
+	// sequences holds those of all outgoing messages.
+	sequences []protocol.Sequence
 }
 
-func (x *originalIndex) CountBlocks() int { return len(x.batch.Blocks) }
+// blockOffsets holds the start of one block in originalIndex.blocks and originalIndex.sequences.
+type blockOffsets struct{ encoding, sequence uint32 }
+
+func (x *originalIndex) CountBlocks() int { return len(x.chains) }
 
 func (x *originalIndex) EstimateBytes() int64 {
-	const certificateBytes, decodedBytesPerByte, sequenceBytes = 4 << 10, 7, 8
-	return int64(certificateBytes + decodedBytesPerByte*len(x.batch.Encoded) + sequenceBytes*cap(x.sequences))
+	// A block has its chain, its offsets, its leaf and its part of the tree's nodes.
+	const certificateBytes, bytesPerBlock, sequenceBytes = 4 << 10, 8 + 8 + 32 + 12, 8
+	return int64(certificateBytes + cap(x.blocks) + bytesPerBlock*len(x.chains) + sequenceBytes*cap(x.sequences))
 }
 
 func (x *originalIndex) IterateChains(yield func(protocol.ChainID) bool) {
-	for index := range x.batch.Blocks {
-		if !yield(x.batch.Blocks[index].Chain) {
-			return
-		}
-	}
+	slices.Values(x.chains)(yield)
 }
 
 func (x *originalIndex) ProveChainBlocks(id protocol.ChainID) []*protocol.BlockProof {
-	index, found := x.batch.FindBlock(id)
+	index, found := slices.BinarySearch(x.chains, id)
 	if !found {
 		return nil
 	}
-	copied := &v4.Block{}
-	copied.Decode(codec.NewReader(codec.Encode(&x.batch.Blocks[index])))
-	block := copied.Expand()
+	start, end, decoded := x.offsets[index], x.offsets[index+1], &v4.Block{}
+	decoded.Decode(codec.NewReader(slices.Clone(x.blocks[start.encoding:end.encoding])))
+	block := decoded.Expand()
 	for position := range block.Outgoing {
-		block.Outgoing[position].Sequence = x.sequences[x.sequenceOffsets[index]+position]
+		block.Outgoing[position].Sequence = x.sequences[int(start.sequence)+position]
 	}
 	return []*protocol.BlockProof{{Certificate: x.certificate, Block: block, Path: x.tree.ProveRange(index, index+1)}}
 }
