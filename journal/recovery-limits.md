@@ -12,11 +12,18 @@ The guarantees state these as limits, and tests named `TestLimit...` show them. 
 | They are in readable segments whose committee change is unreadable. | A power loss, and objects that anybody with write access to the store has made up. No known committee verifies them. | Letting only verified evidence demand governance |
 | Running partitions confirm payments while one that has lost batches is down. | An outage of that partition with its disks intact | That one partition's outage stops no other. Payments until the silence is noticed would still be lost. |
 | A statement gives up a batch that survives only as a lock, after a quorum has lost its logs. | The quorum certified another batch at that height, and reported a payment of the locked one as expired, which is final. | That an expired payment never executes |
+| The sole member of a committee returns to an image from before the committee grew, and no later member reaches it. | A power loss of a network that still has one member | Restarting a network of one member. A production genesis therefore needs four. |
 
 Two of these could be narrowed, at a price that users would notice more:
 
 - A counter outside every machine, which each batch advances, would expose any rollback. It would be a single point of failure on the path of every payment.
 - Consuming no message before an archive has its batch would keep a resume from discarding other partitions' payments. Every payment would then depend on an archive.
+
+The rollback of the only archive, after the validators have pruned, is a known issue and no limit. The batches in between exist nowhere, so no state in there can be rebuilt, and a partition that has used a lost batch
+there must end before the gap. But in version 4 the streams' accumulators could prove that it has used none, and `FindCut` does not read them. Proposing the earlier cut by itself was rejected: that gives up confirmed payments
+on missing evidence. `cairn resume propose` names it as the operator's step, which `TestSilentRollbackOfTheOnlyArchiveResumesAtItsEnd` follows.
+
+One limit is no loss: payments keep their order only on each route. A direct payment that waited for an earlier one through a relay would let a stopped relay [stall payments that do not involve it](bugs/relayed-payment-overtaken.md).
 
 The cut check of version 4 prevents none of these losses. It keeps them from changing the supply.
 

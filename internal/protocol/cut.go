@@ -99,10 +99,23 @@ func FindCut(network *Network, sources []CutSource) (*Cut, error) {
 func (s *cutSearch) readBatch(partition int, height BatchHeight) (*CertifiedBatch, error) {
 	batch, err := s.partitions[partition].ReadBatch(height)
 	if err != nil {
-		return nil, fmt.Errorf("partition %d: batch %d: %w", partition, height, err)
+		return nil, &CutReadError{PartitionID(partition), height, err}
 	}
 	return batch, nil
 }
+
+// CutReadError reports a batch that FindCut needs and cannot read.
+type CutReadError struct {
+	Partition PartitionID
+	Height    BatchHeight
+	Err       error
+}
+
+func (e *CutReadError) Error() string {
+	return fmt.Sprintf("partition %d: batch %d: %v", e.Partition, e.Height, e.Err)
+}
+
+func (e *CutReadError) Unwrap() error { return e.Err }
 
 // tailBound separates the tails from the batches that are certainly in the cut.
 type tailBound struct {

@@ -126,3 +126,25 @@ func (n *testNetwork) waitUntilResumedAlone(nodes []localnet.Node) {
 		})
 	}
 }
+
+// The batches between the archive's image and the validators' logs exist nowhere, so nothing shows which of them used the lost debit.
+func TestSilentRollbackOfTheOnlyArchiveResumesAtItsEnd(t *testing.T) {
+	n := launchNetwork(t, func(spec *testnet.Spec) {
+		splitValidators(spec)
+		spec.Config.History.ArchiveQuorum = 1
+	})
+	keptBalance := n.payAcrossPartitions()
+	n.WaitUntilDrained(n.ListNodes())
+	restoreImages := n.savePayerImages()
+	n.payAcrossPartitions()
+	n.waitUntilOwnPartitionPruned()
+
+	restoreImages()
+
+	_, recipientNodes := n.splitNodes(1)
+	n.waitForFailure(recipientNodes, replica.ErrPartitionSuspended.Error())
+	n.proposeStatement("resume", "or wipe every member of partition")
+	require.NoError(t, n.Wipe(n.NewContext(), recipientNodes))
+	n.resumePartitions()
+	n.requireConsistentLedger(keptBalance)
+}

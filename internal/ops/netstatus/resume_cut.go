@@ -113,6 +113,8 @@ func (s *ResumeSurvey) FindCut(ctx context.Context, lastBatches []protocol.Known
 			return s.FindCut(ctx, lastBatches, notBefore)
 		}
 		err = s.addWipeAdvice(running)
+	} else if unread, isUnread := errors.AsType[*protocol.CutReadError](err); isUnread && errors.Is(err, protocol.ErrBatchPruned) {
+		err = s.addGapAdvice(unread)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("find a consistent end of all partitions: %w", err)
@@ -363,6 +365,22 @@ func (s *ResumeSurvey) addWipeAdvice(running *protocol.RunningPartitionError) er
 		return fmt.Errorf("%w: bring back a disk with that batch, and wipe nothing, because no archive could resume partition %d", running, running.Partition)
 	}
 	return fmt.Errorf("%w: bring back a disk with that batch, or wipe every member of partition %d so that it is cut too", running, running.Partition)
+}
+
+// addGapAdvice explains a gap between an archive that was rolled back and the validators' logs. Nothing shows
+// whether its batches have used a lost one, so only the operator may give up the batches from there on.
+func (s *ResumeSurvey) addGapAdvice(unread *protocol.CutReadError) error {
+	var end protocol.BatchHeight
+	for _, log := range s.logs[unread.Partition] {
+		if last := protocol.BatchHeight(log.status.Log.GetLastBatchHeight()); log.node.Archive && last < unread.Height && log.canRebuildState(last) {
+			end = max(end, last)
+		}
+	}
+	if end == 0 {
+		return fmt.Errorf("%w: %s", unread, rollbackRemedy)
+	}
+	return fmt.Errorf("%w: bring back a disk with that batch, or wipe every member of partition %d, which gives up its batches after %d, the archives' last",
+		unread, unread.Partition, end)
 }
 
 // newBatchReader returns a protocol.CutSource.ReadBatch that tries each node whose log covers the batch.
