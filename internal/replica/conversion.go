@@ -77,7 +77,9 @@ func (c *conversion) convertSavepoint() {
 // reopenLedger keeps the operations of the mempool, which have waited for the drain.
 func (c *conversion) reopenLedger(open engine.OpenFunc) error {
 	r := c.replica
+	restoredLogEnd := r.startup.restoredLogEnd
 	r.releaseLedger(ErrNotReady)
+	r.startup.restoredLogEnd = restoredLogEnd // The log of a restored savepoint may still await its refill.
 	err := r.openLedgerWith(open)
 	if !r.isParticipating() {
 		r.mempool.Close(ErrNotReady)
