@@ -44,11 +44,23 @@ func TestUpgradeToVersion4UnderFaults(t *testing.T) {
 	}
 }
 
-// The backups are taken after about 4 s, and the disaster follows 3 to 5 s later.
+// drawUpgradeForDisaster spreads the upgrade around the backups, after about 4 s, and the disaster 3 to 5 s later.
+func drawUpgradeForDisaster(seed uint64) scenario {
+	drawn := drawScenario(seed, protocol.Version3)
+	drawn.upgradeTime = 2*time.Second + time.Duration(seed*2_371%6_000)*time.Millisecond
+	return drawn
+}
+
 func TestDisastersAroundTheUpgradeConserveTheSupply(t *testing.T) {
-	runDrawnDisasters(t, disasters, func(seed uint64) scenario {
-		drawn := drawScenario(seed, protocol.Version3)
-		drawn.upgradeTime = 2*time.Second + time.Duration(seed*2_371%6_000)*time.Millisecond
-		return drawn
-	})
+	runDrawnDisasters(t, disasters, drawUpgradeForDisaster)
+}
+
+func TestUpgradeDisastersThatFailed(t *testing.T) {
+	t.Parallel()
+	for name, seed := range map[string]uint64{
+		"rollback beside a lagging archive": 4, "rollback beside a current archive": 46, "loss of one partition": 54,
+	} {
+		_, err := runDisaster(seed, drawUpgradeForDisaster(seed), disasters[name], true, getTrace())
+		require.NoError(t, err, name)
+	}
 }

@@ -104,6 +104,17 @@ func (f *fence) checkEpochReached(summary *answerSummary) error {
 		`bring back a later disk, or give up any later batch with "cairn resume"`, highest.Partition, latest-1, protocol.NewKnownBatch(highest), highest.Epoch))
 }
 
+// undoesLostEpoch reports whether statement discards the committee change for which checkEpochReached fails.
+// Until the node accepts it, the partition's last batch counts as one of a retired committee, so it cannot compare the two.
+func (f *fence) undoesLostEpoch(statement *protocol.ResumeStatement) bool {
+	latest := f.getLatestEpoch()
+	if f.highest.Header.NextEpoch()+1 >= latest {
+		return false
+	}
+	change := f.config.Verifier.FindEpochChange(latest - 1)
+	return change != nil && statement.DiscardsBatch(protocol.NewKnownBatch(&change.Certificate.Header))
+}
+
 // describeOldState explains f.cause to an operator.
 func (f *fence) describeOldState() string {
 	switch f.cause {

@@ -300,7 +300,8 @@ func (m *Machine) handleResumeMessage(from protocol.PublicKey, statement *protoc
 	pending.members[from] = true
 	known := protocol.NewKnownBatch(&m.highest.Header)
 	isAwaited := (m.fence.state == FenceWaiting || errors.Is(m.fence.err, ErrResumeStatementRequired)) &&
-		(m.fence.namesLastBatch(statement) || statement.DiscardsBatch(known)) && protocol.NewTimestamp(m.now) <= statement.NotAfter
+		(m.fence.namesLastBatch(statement) || statement.DiscardsBatch(known) || m.fence.undoesLostEpoch(statement)) &&
+		protocol.NewTimestamp(m.now) <= statement.NotAfter
 	if isAwaited || len(pending.members) > committee.FaultLimit() {
 		verifier.AcceptResumeStatement(statement)
 	}
