@@ -4,11 +4,14 @@ import (
 	"encoding/csv"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -87,7 +90,7 @@ func TestHoldAndIdempotencyCommands(t *testing.T) {
 
 	const pay = "pay --from 1 --to 4 --amount 250 --reference order-2 --idempotency-key order-2"
 	payment := n.requireID(pay, creditedReport)
-	repeat := protocol.NewOperationID(n.readCertifiedTime()).String()
+	repeat := client.NewOperationID().String()
 	n.requireReport(pay+" --id "+repeat, 0, `{"status": "credited", "repeated": true, "id": "`+payment+`"}`)
 	n.requireReport(pay+" --amount 251", 1, `{"decline_reason": "key_conflict", "first_id": "`+payment+`"}`)
 	n.requireFailure("pay --from 1 --to 4 --amount 250 --idempotency-key=", "idempotency key has 0 bytes")
@@ -158,11 +161,36 @@ func TestControlCommands(t *testing.T) {
 
 	n.requireReport("hold create --from 2 --to 4 --amount 70 --expires 1h", 0, sentReport)
 	n.requireReport("chain freeze 4", 0, sentReport)
+	export := filepath.Join(t.TempDir(), "statements")
+	exportLine := "statement --all " + export + " --to " + time.Now().UTC().Format(time.RFC3339Nano)
+	n.requireReport(exportLine+" --events", 0, `{"resumed": 0}`)
+	exported, err := os.ReadFile(filepath.Join(export, "1.csv"))
+	require.NoError(t, err)
+	require.Contains(t, string(exported), ",recovery_cancelled,")
+	n.requireFailure(exportLine, "with events, expected")
+
 	path := writeFile(t, "")
 	n.requireReport("audit --restrictions "+path, 0, `{"ok": true}`)
 	restrictions, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.Equal(t, "chain,status,held\n1,closed,0\n2,active,70\n4,frozen,0\n", string(restrictions))
+}
+
+func TestRecoveredKeyReplacesTheLostOne(t *testing.T) {
+	n := startNetwork(t, func(spec *testnet.Spec) {
+		useOnePartition(spec)
+		spec.RecoveryDelay = time.Millisecond
+	})
+	lostOwner := n.requireReport("chain show 1", 0, `{}`)["owner"]
+	n.requireReport("chain recover 1", 0, sentReport)
+	n.waitUntil(func() bool {
+		stdout, _, exitCode := n.runCommand("chain show 1")
+		return exitCode == 0 && !strings.Contains(stdout, lostOwner.(string))
+	})
+	n.requireReport("pay --from 1 --to 2 --amount 5", 0, creditedReport)
+	// The test's keyring was read before the command added the new key.
+	_, err := n.client.Submit(n.ctx, n.signOperation(client.NewTransfer(1, client.Leg{Recipient: 2, Amount: 5})), client.SubmitOptions{})
+	require.ErrorIs(t, err, client.ErrInvalidSignature)
 }
 
 func TestAccountRulesNameTheVersionThatTheyNeed(t *testing.T) {

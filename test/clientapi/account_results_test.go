@@ -20,12 +20,6 @@ import (
 
 var waitForCredits = client.SubmitOptions{Wait: client.WaitCredited}
 
-func (n *testNetwork) readCertifiedTime() time.Time {
-	position, err := n.client.GetPosition(n.ctx, 0, client.ReadOptions{})
-	require.NoError(n.t, err)
-	return time.UnixMilli(position.TimestampMs)
-}
-
 // createHold reserves legs on payer for an hour, with the payer's own key as the resolver.
 func (n *testNetwork) createHold(payer client.ChainID, legs ...client.Leg) client.OperationID {
 	hold := client.NewHold(payer, n.keyring.ListOwnerKeys(payer)[0].NewSigner().PublicKey(), time.Now().Add(time.Hour), legs...)

@@ -116,7 +116,7 @@ func (c *connection) submitWithKeys(ctx context.Context, operation *client.Opera
 		report.Error = &errorReport{
 			apiconv.FormatEnum(failure.Reason, "ERROR_REASON_"), apiconv.FormatEnum(failure.Effect, "ERROR_EFFECT_"), failure.Retryable, failure.Message,
 		}
-		err = fmt.Errorf("%w (%s)", err, explainEffect(failure, result.Status, operation.ID))
+		err = fmt.Errorf("%w (%s)", err, explainEffect(failure, result.Status, operation))
 		if failure.Is(client.ErrHoldNotOpen) {
 			err = fmt.Errorf(`%w; an earlier capture may have paid it, which "cairn statement %d --events" shows`, err, operation.Chain)
 		}
@@ -230,15 +230,17 @@ func describeClockOffset(offset, maxClockSkew time.Duration) error {
 	return fmt.Errorf("this machine's clock is %v %s the network's, and operation IDs carry its time: synchronize it with NTP", offset.Abs().Round(time.Second), direction)
 }
 
-func explainEffect(failure *client.Error, status client.Status, id client.OperationID) string {
+func explainEffect(failure *client.Error, status client.Status, operation *client.Operation) string {
 	switch {
 	case status == client.StatusSent:
-		return fmt.Sprintf("the payment was sent and will be delivered; repeat the command with --id %v to keep waiting", id)
+		return fmt.Sprintf("the payment was sent and will be delivered; repeat the command with --id %v to keep waiting", operation.ID)
+	case operation.Idempotency != nil && failure.Effect != client.EffectNotApplied: // No error says whether an earlier operation has used the key.
+		return "retry only with the same --idempotency-key"
 	case failure.Effect == client.EffectFinal:
 		return "final: this operation will never execute"
 	case failure.Effect == client.EffectNotApplied:
 		return "not applied"
 	default:
-		return fmt.Sprintf("the outcome is unknown: retry only with --id %v", id)
+		return fmt.Sprintf("the outcome is unknown: retry only with --id %v", operation.ID)
 	}
 }
