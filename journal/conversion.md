@@ -51,8 +51,12 @@ and made a read go backward. They keep their rows, which the executor already tr
 | With one cursor for 256 chains, in key order | 2.3, 2.7, 3.2 s |
 
 I expected the outcomes to dominate. The profile had 47% of the time in Pebble's lookups instead. With the channels of ten minutes of that traffic, the first version took 5.1 s (one run),
-since a head holds only the root of the recent channels. Generating those channels took five minutes, so the benchmark has none, and a week's were not measured.
-All of its heads are in one batch, which favors the cursor less than real heads, whose keys a lookup by chain would visit at random (reasoned).
+since a head holds only the root of the recent channels. Generating those channels took five minutes, so the runs above had none.
+
+The benchmark now has channels to 200 recipients. With them, on a virtual disk at a load of 19, three conversions took 2.3 to 2.4 s from the page cache, and 2.5 to 2.9 s after the
+store's files were evicted from it. Each of those read 435 MB, with 88,000 system calls. The disk's host may have cached them. A week's channels were not measured. They add at most 2 KiB to a head, or 0.5 GB.
+
+All of the benchmark's heads are in one batch, which favors the cursor less than real heads, whose keys a lookup by chain would visit at random (reasoned).
 The limit is about 0.5 s (estimated): hashing 0.5 GB of heads once and 0.45 GB of segments twice, and 9 million index insertions at 100 ns, on 4 cores. I stopped at a fifth of the budget.
 
 ## Deleting version 3's state

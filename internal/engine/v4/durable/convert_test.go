@@ -20,9 +20,10 @@ import (
 )
 
 // BenchmarkConversion converts the six partitions of one node at once, until they can execute: 250,000 chains, 2 GB of
-// records, and the retained outcomes of a payment rate. It has no channels, which are slow to generate and are not read. It needs 3 GB of disk space.
+// records, and the outcomes and channels of ten minutes of a payment rate. Few chains have received, because the generation visits every pair.
+// It needs 3 GB of disk space.
 func BenchmarkConversion(b *testing.B) {
-	const chainCount, recordBytes, pastSeconds = 250_000, 2 << 30, 600
+	const chainCount, recipientCount, recordBytes, pastSeconds = 250_000, 200, 2 << 30, 600
 	for _, paymentsPerSecond := range []uint64{1_000, 30_000} {
 		b.Run(fmt.Sprint("rate-", paymentsPerSecond), func(b *testing.B) {
 			document := protocoltest.NewCommittee(4, 6).Genesis
@@ -34,6 +35,9 @@ func BenchmarkConversion(b *testing.B) {
 				accounts[index] = genesis.Account{
 					ID: protocol.ChainID(index), Owner: owner, Kind: protocol.ChainAccount, RecordBytes: recordBytes / chainCount, Past: past,
 				}
+			}
+			for index := range recipientCount {
+				accounts[index].Past.ReceivedCount = count * chainCount / recipientCount
 			}
 			stores := importDrainedGenesis(b, document, genesis.IterateSlice(accounts))
 			runner := eventloop.NewRunner(eventloop.NewLimiter(runtime.GOMAXPROCS(0)), time.Now)
