@@ -50,5 +50,6 @@ func (p *PartitionStore) DeleteChannelState() error {
 	if err := p.engine.DeleteRanges(ranges); err != nil {
 		return fmt.Errorf("delete the state of protocol version 3 from partition %d: %w", p.partition, err)
 	}
-	return nil
+	// Version 4 does not use the cache, so nothing would replace its pages. A partition that has not converted yet fills it again.
+	return p.PageCache.Close()
 }

@@ -18,6 +18,7 @@ func TestDeleteChannelStateReleasesItsSpaceAndKeepsTheRest(t *testing.T) {
 	directory, err := OpenDirectory(vfs.NewMem(), "/", Identity{}, DefaultOptions(), nil, slog.New(slog.DiscardHandler))
 	require.NoError(t, err)
 	defer directory.Close()
+	directory.Store.PageCache = NewPageCache(minPageCacheBytes)
 	var stores [2]*PartitionStore
 	for partition := range stores {
 		p, err := directory.Store.OpenPartition(protocol.PartitionID(partition))
@@ -46,9 +47,12 @@ func TestDeleteChannelStateReleasesItsSpaceAndKeepsTheRest(t *testing.T) {
 
 	kept := []Key{p.LocatePage(protocol.AdminChain, chain.MapKindCount, merkle.Ref{}), p.LocatePage(1, chain.MapRecords, merkle.Ref{})}
 	require.Equal(t, kept, p.RemoveChannelKeys(listKeys(p)))
+	p.PageCache.AddPage(p.LocatePage(1, chain.MapColdChannels, merkle.Ref{}), []byte{1})
+	require.NotZero(t, p.PageCache.MeasureBytes())
 	for range 2 {
 		require.NoError(t, p.DeleteChannelState())
 	}
+	require.Zero(t, p.PageCache.MeasureBytes())
 	require.Equal(t, kept, listKeys(p))
 	require.Len(t, listKeys(stores[1]), 4+3*chainCount)
 
