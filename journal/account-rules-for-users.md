@@ -35,12 +35,12 @@ or `include_payout`: a wait for `SENT` must not depend on history. The attestati
 | A block proof, which expands and hashes the batch for each group of submissions | 1.75%, 1.06%, 1.83% |
 | The one block of the batch in memory (chosen; the proof remains for older batches) | 0.69%, 0.68%, 0.25% |
 
-The same profile has 6.8% in the validation of resolver keys at admission.
+The same profile has 6.8% in the validation of resolver keys at admission, which a node has cached since.
 
 ## Closed recipients
 
 A node remembers for ever that a recipient is open, so a payment needs no lookup. Refusing closed recipients would need an expiry in that cache, which every account would pay for,
-and would turn the repeat of an older payment into an error. So a closed chain refunds. Only `cairn payroll` checks first, because a partial refund is hard to repair.
+and would turn the repeat of an older payment into an error. So a closed chain refunds. Only `cairn payroll`, `hold create` and `chain close` check first, because their refunds are hard to repair.
 
 ## Statements and the search by reference
 
@@ -73,6 +73,23 @@ Five runs each, on 4 validators and 2 archives, with the start of the process an
 
 `payment find` waits for a batch after its start, which takes up to 1 s on an idle network. The whole statement of that chain took 30.5 s.
 A page of `ListChains` could have had 1,000 chains of 1 MiB each, so it now ends after 2 MiB of holds.
+
+## Stateless workers under faults
+
+Twelve workers on four verifying clients repeated random keys under new IDs, and raced two captures and a void for each hold, for 70 s. Meanwhile each of 4 validators
+was wiped, one was paused, and two were killed together. Outcomes were kept for 16 s. One run each:
+
+| | Keys | Repeats | Of those, with an unknown credit | Races | Slowest call |
+|---|---|---|---|---|---|
+| With an archive | 1,871 | 5,238 | 0 | 1,842 | 3.7 s |
+| Pruned, without one | 1,521 | 2,987 | 656 | 1,530 | 6.6 s |
+
+Each key was paid once and always gave the same ID. Each race had one winner, and the reported payouts added up to the recipient's balance.
+
+## What a review found
+
+The wallet example took f from its nodes file, so a short file made it believe one node. A worker that had crashed after its capture could not tell `HOLD_NOT_OPEN` from a void.
+The commands accepted a hold or a sweep for a closed chain. A repeat whose credit was unknown said so only on standard error. All four are fixed.
 
 ## The mixed load
 
