@@ -97,6 +97,7 @@ with 297 bytes of body and 2.6 allocations. That is 0.18 cores at 30,000 payment
 
 - A leader counted a capture's size without its payout, which can be 30 times larger. Captures of the largest holds could have made a body above 16 MiB. Found by reading.
 - The mempool charged a freeze and a capture to the chain's own share, so an owner that flooded its chain kept both out. A review measured that. Each now has its own share.
+  My first fix gave each hold a chain's whole share, with which one chain could fill the pool. A hold's share is now one operation, and all together get an eighth of the pool.
 - A faster parser of outcomes, written at the same time, did not know `first_id`, and stopped every restore whose log had a repeat. The simulator found it on most seeds.
 
 After the parser's fix, 4,200 simulator runs with the rules passed (2,100 seeds, with and without a forging leader), all before the changes to the totals of holds and to the mempool's shares.

@@ -48,7 +48,7 @@ func (p *Pool) admitOperation(operation *protocol.Operation, from *source, waite
 		}
 		return Result{}, false
 	}
-	share := computeShareID(operation)
+	share := p.chooseShare(operation)
 	pending := p.shares[share]
 	isExcess := pending.count >= chainShareOperations || pending.bytes >= chainShareBytes
 	if err := p.checkCapacity(from, isExcess); err != nil {

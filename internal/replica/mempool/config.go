@@ -20,8 +20,8 @@ const (
 	// freeSpaceFactor bounds what one source holds, as a multiple of the pool's free space.
 	// Alone it gets two thirds, which is more than a correct peer's clients can submit.
 	freeSpaceFactor = 2
-	// restrictedShareDivisor limits two kinds of operations to this fraction of the pool: those of
-	// chains that cannot get a quorum, which stay until they expire, and those of restricted peers.
+	// restrictedShareDivisor limits three kinds of operations to this fraction of the pool: those of chains that
+	// cannot get a quorum, which stay until they expire, those of restricted peers, and those in the shares of holds.
 	restrictedShareDivisor = 8
 	// forwarderRestriction is how long a peer is restricted after it has forwarded an invalid signature.
 	forwarderRestriction = time.Minute

@@ -22,6 +22,8 @@ type Pool struct {
 
 	usage
 	shares map[shareID]chainUsage
+	// holdShareCount is the number of entries in the shares of holds.
+	holdShareCount int
 	// unverified lets the copies of an operation, from several nodes, share one check.
 	verified, unverified map[protocol.Hash]*entry
 	// queue holds the verified entries, oldest first, and may still hold finished ones.
@@ -179,8 +181,8 @@ func (p *Pool) ResolveBatch(header *protocol.Header, outcomes iter.Seq2[*engine.
 	var earliestTime time.Time
 	resolvedHolds := map[shareID]bool{}
 	for request, outcome := range outcomes {
-		if operation := request.Operation; operation.Kind.IsSignedByResolver() && p.shares[computeShareID(operation)].count > 0 {
-			resolvedHolds[computeShareID(operation)] = true
+		if request.Operation.Kind.IsSignedByResolver() {
+			resolvedHolds[computeShareID(request.Operation)] = true
 		}
 		executed := cmp.Or(p.verified[request.Digest], p.unverified[request.Digest])
 		switch {
@@ -232,6 +234,9 @@ func (p *Pool) updateUsage(changed *entry, sign int) {
 		if changed.isExcess {
 			total.excessCount, total.excessBytes = total.excessCount+sign, total.excessBytes+size
 		}
+	}
+	if changed.hasHoldShare() {
+		p.holdShareCount += sign
 	}
 	if previous := p.shares[changed.share]; previous.count+sign == 0 {
 		delete(p.shares, changed.share)

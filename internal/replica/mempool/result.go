@@ -72,7 +72,7 @@ func (p *Pool) finishLateResolvers(holds map[shareID]bool) {
 		return
 	}
 	for _, waiting := range p.queue {
-		if !waiting.isFinished && holds[waiting.share] {
+		if !waiting.isFinished && waiting.Operation.Kind.IsSignedByResolver() && holds[computeShareID(waiting.Operation)] {
 			p.finishIfDecided(waiting)
 		}
 	}

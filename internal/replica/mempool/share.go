@@ -27,3 +27,17 @@ func computeShareID(operation *protocol.Operation) shareID {
 	}
 	return shareID(operation.Chain)
 }
+
+// chooseShare is computeShareID for a new entry. An owner can create hundreds of holds, so each has a share of only one
+// operation, and all together a fraction of the pool. Further captures and voids count against their chain's share.
+func (p *Pool) chooseShare(operation *protocol.Operation) shareID {
+	share := computeShareID(operation)
+	if operation.Kind.IsSignedByResolver() && (p.shares[share].count > 0 || p.holdShareCount >= p.config.MaxOperations/restrictedShareDivisor) {
+		return shareID(operation.Chain)
+	}
+	return share
+}
+
+func (e *entry) hasHoldShare() bool {
+	return e.Operation.Kind.IsSignedByResolver() && e.share != shareID(e.Operation.Chain)
+}
