@@ -1,0 +1,23 @@
+# A wiped archive restores like a validator
+
+## Question
+
+An empty archive executed every batch since its store's snapshot, up to a day of them. How can it be current at once, and still hold only verified history?
+
+## Decision
+
+It opens genesis or the snapshot as before, so it needs no peer. If the network is more than 4,096 batches and three checkpoint intervals ahead, it
+searches for a pivot, and fetches no batch for up to two fetch timeouts. The restore leaves a gap in its log. An archive already reported such a gap as
+missing, refilled it downward by parent hashes with all votes checked, and indexed what it could read. So no new state or message was needed.
+
+## Costs
+
+- The archive does not execute the skipped batches. A quorum has certified them, and `cairn archive verify` and `cairn audit` can replay them.
+- It still imports genesis or the snapshot first, which is wasted if it then restores. Skipping that needs a second path through the start,
+  including the checks of its stores against a rollback.
+- On an upgraded network without a snapshot of version 4, it executes the batches of version 3 first.
+- An archive whose disk is only old still executes every batch.
+
+## Rejected
+
+- **Always restoring.** A new network's archives would skip its first batches, and a short gap is quicker to execute than to refill.
