@@ -70,13 +70,15 @@ func buildRows(document *protocol.Genesis, id protocol.PartitionID, accounts Acc
 	var leaves []manifest.Leaf
 	var past []v4.OutcomeKey
 	var ids []protocol.OperationID
-	for account, err := range accounts {
+	var account Account // It escapes to the heap, unlike the loop's variable.
+	for candidate, err := range accounts {
 		if err != nil {
 			return nil, err
 		}
-		if document.PartitionOf(account.ID) != id {
+		if document.PartitionOf(candidate.ID) != id {
 			continue
 		}
+		account = candidate
 		if len(leaves) > 0 && account.ID <= leaves[len(leaves)-1].Chain {
 			return nil, fmt.Errorf("chain %d follows chain %d, expected distinct IDs in ascending order", account.ID, leaves[len(leaves)-1].Chain)
 		}
