@@ -123,6 +123,9 @@ func New(config Config) (*Replica, error) {
 
 // Start begins the signing fence and the restore.
 func (r *Replica) Start() {
+	if r.config.SetUrgent != nil {
+		r.config.SetUrgent(true) // A partition that waited to load its savepoint would compete with the votes of the others.
+	}
 	r.postTask(func() {
 		startLogScrubber(&r.config)
 		r.space.isAwaitingPruning = r.config.Store.IsLowOnSpace()
