@@ -71,6 +71,9 @@ Measured once each, with 2 GB of cold channel pages in one partition, in `/dev/s
 I built the first, because the engine had no range deletion, and its test counted only keys. Each call scanned the deletions of all earlier ones, and no later write
 started a compaction in those ranges. The test now checks the size of the tables.
 
+Two more leftovers came from reading that path. A node that restored version 4 over version 3 also deleted key by key, and the cache of cold channels stayed full until a restart.
+On one validator with 100,000 chains and 50 MB of records (one run), 50 s after the upgrade, the store had gone from 181 to 64 MB, that cache from 57 MB to 0, and the live heap from 225 to 150 MB.
+
 ## The audit
 
 Its model of version 4 needs owners and subscribers, and the outcomes of the last retention. Neither was in its model of version 3.
