@@ -30,8 +30,6 @@ type replicaSet struct {
 	partitions map[protocol.PartitionID]hostedPartition
 	limiter    eventloop.Limiter
 	budget     *statesync.Budget
-	// signatureThreads may be nil.
-	signatureThreads *lowPriorityPool
 
 	progressFiles []*progressFile
 }
@@ -52,10 +50,6 @@ func (n *node) openReplicas() (*replicaSet, error) {
 	}
 	n.addCloser(directory.Close)
 	set := &replicaSet{directory: directory, limiter: eventloop.NewLimiter(n.tuning.Runtime.ComputeSlots), partitions: map[protocol.PartitionID]hostedPartition{}}
-	if options := &n.tuning.Runtime; options.SignatureNiceness > 0 {
-		set.signatureThreads = startLowPriorityPool(options.ComputeSlots, options.SignatureNiceness)
-		n.addStopper(set.signatureThreads.stopThreads)
-	}
 	set.transport, err = peer.NewTransport(peer.Config{
 		PrivateKey: n.privateKey, Partitions: n.partitionIDs, Address: n.findOwnEntry().PeerAddress,
 		Verifier: n.verifier, Now: n.clock.Now, GetStartClock: n.clock.GetStartClock, IsClockAgreed: n.clock.IsAgreed,
@@ -115,9 +109,6 @@ func (n *node) configureReplica(set *replicaSet, config *replica.Config) error {
 	}
 	config.GetRoundTrip = func(key protocol.PublicKey) time.Duration { return set.transport.GetRoundTrip(key, partition) }
 	config.GetWireVersion = func(key protocol.PublicKey) peer.WireVersion { return set.transport.GetWireVersion(key, partition) }
-	if set.signatureThreads != nil {
-		config.RunAtLowPriority = set.signatureThreads.runWork
-	}
 	config.GetSpareCores = n.cpuMeter.getSpareCores
 	config.CheckResources = func() error { return n.warnings.getWarning(warningResources) }
 	config.Observer, config.Logger = n.newObserver(), n.logger.With("partition", partition)

@@ -37,14 +37,3 @@ func setThreadTimeSlice(threadID int, slice time.Duration) error {
 	attributes.Runtime = uint64(slice)
 	return unix.SchedSetAttr(threadID, attributes, 0)
 }
-
-// lowerThreadPriority raises the nice value of the calling thread by niceness, and gives it the kernel's default time slice.
-func lowerThreadPriority(niceness int) error {
-	const maxNice = 19
-	attributes, err := unix.SchedGetAttr(0, 0)
-	if err != nil || attributes.Policy != unix.SCHED_NORMAL {
-		return err
-	}
-	attributes.Nice, attributes.Runtime = min(attributes.Nice+int32(min(niceness, maxNice)), maxNice), 0
-	return unix.SchedSetAttr(0, attributes, 0)
-}

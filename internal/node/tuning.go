@@ -111,10 +111,6 @@ type RuntimeOptions struct {
 	TimeSlice time.Duration
 	// ComputeSlots bounds the cores that execute and check the batches of other leaders at once.
 	ComputeSlots int
-	// SignatureNiceness is added to the nice value of the threads that check large groups of a proposal's signatures.
-	// It is 0 because on one machine the other steps gained only what those checks lost. It can pay where a
-	// proposal travels for longer than they take. See journal/shorter-batches.md.
-	SignatureNiceness int
 	// StoreScrubInterval is the pause between two scrubs of the store, which read StoreScrubBytesPerSecond.
 	StoreScrubInterval       time.Duration
 	StoreScrubBytesPerSecond int

@@ -136,8 +136,6 @@ type Config struct {
 	// HostedPartitionCount partitions, leaves idle. The batch interval follows from it.
 	GetSpareCores        func() float64
 	HostedPartitionCount int
-	// RunAtLowPriority, if set, runs work on a thread that yields its core to the others, and waits for it.
-	RunAtLowPriority func(work func())
 	// SetUrgent, if set, learns whether the replica leads or replays. Its work then
 	// precedes that of replicas which only vote.
 	SetUrgent func(bool)

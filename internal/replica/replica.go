@@ -95,9 +95,7 @@ func New(config Config) (*Replica, error) {
 	r.recovery = newRecoveryMonitor(&r.config, func() []*protocol.Certificate {
 		return []*protocol.Certificate{r.machine.HighestCertificate(), r.follower.machineTip, r.log.Tip(), r.startup.pivot}
 	})
-	r.signatures = signatureStage{
-		loop: gate, verifier: config.Verifier, runAtLowPriority: config.RunAtLowPriority, onJobDone: func() { r.runTask(func() {}) },
-	}
+	r.signatures = signatureStage{loop: gate, verifier: config.Verifier, onJobDone: func() { r.runTask(func() {}) }}
 	r.mempool, r.queue.peerBytes = r.newMempool(), map[protocol.PublicKey]int{}
 	r.catchUp = r.newCatchUp()
 	r.refiller = newLogRefiller(r)

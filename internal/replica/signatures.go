@@ -25,8 +25,6 @@ const (
 type signatureStage struct {
 	loop     eventloop.Loop
 	verifier *protocol.Verifier
-	// runAtLowPriority may be nil.
-	runAtLowPriority func(work func())
 	// onJobDone runs on the loop.
 	onJobDone func()
 	// early belongs to the latest signature list, until a validation takes it. validatedHeight is that of the latest validation.
@@ -64,7 +62,7 @@ func (s *signatureStage) verifyRequests(requests []engine.Request) []error {
 	if len(requests) <= maxSmallGroupSignatures {
 		groupSize = smallSignatureGroup
 	}
-	ownerResults := s.verifyInGroups(listSignatureChecks(requests), groupSize, nil)
+	ownerResults := s.verifyInGroups(listSignatureChecks(requests), groupSize, new(atomic.Bool))
 	results := make([]error, len(requests))
 	for index, request := range requests {
 		if request.Operation.Kind == protocol.OperationChangeCommittee {
@@ -142,12 +140,12 @@ func (s *signatureStage) checkApprovals(change *protocol.CommitteeChange) error 
 }
 
 // verifyInGroups returns nil or ErrInvalidSignature for each check, and ErrInterrupted for
-// the groups that have not begun when job is canceled. job is nil unless the checks are for a vote.
-func (s *signatureStage) verifyInGroups(checks []protocol.SignatureCheck, groupSize int, job *signatureJob) []error {
+// the groups that have not begun when isCanceled is set.
+func (s *signatureStage) verifyInGroups(checks []protocol.SignatureCheck, groupSize int, isCanceled *atomic.Bool) []error {
 	results := slices.Repeat([]error{ErrInterrupted}, len(checks))
 	groupCount := (len(checks) + groupSize - 1) / groupSize
 	verifyGroup := func(group int) {
-		if job != nil && job.isCanceled.Load() {
+		if isCanceled.Load() {
 			return
 		}
 		start, end := group*len(checks)/groupCount, (group+1)*len(checks)/groupCount
@@ -159,12 +157,9 @@ func (s *signatureStage) verifyInGroups(checks []protocol.SignatureCheck, groupS
 			}
 		}
 	}
-	switch {
-	case groupCount == 1 && len(checks) <= maxUnqueuedSignatures:
+	if groupCount == 1 && len(checks) <= maxUnqueuedSignatures {
 		verifyGroup(0)
-	case job != nil && len(checks) > maxSmallGroupSignatures && s.runAtLowPriority != nil:
-		s.loop.RunParallel(groupCount, func(group int) { s.runAtLowPriority(func() { verifyGroup(group) }) })
-	default:
+	} else {
 		s.loop.RunParallel(groupCount, verifyGroup)
 	}
 	return results
@@ -214,7 +209,7 @@ func (s *signatureStage) startJob(job *signatureJob) {
 }
 
 func (s *signatureStage) runJob(job *signatureJob) {
-	job.results = s.verifyInGroups(job.checks, largeSignatureGroup, job)
+	job.results = s.verifyInGroups(job.checks, largeSignatureGroup, &job.isCanceled)
 	for _, operation := range job.changes {
 		job.changeError = ErrInterrupted
 		if !job.isCanceled.Load() {
