@@ -38,17 +38,37 @@ A shorter batch has fewer operations, so at 80,000/s each millisecond of a batch
 | The signature list is encoded and signed while the batch is built. | 0.5 ms at 80,000/s (estimated) |
 | A check of up to eight signatures takes no compute slot. | 2 ms of admission at 80,000/s (estimated) |
 
-## Signature checks at a low priority
+## Results
 
-Owner signatures are half of a busy voter's CPU time, and their list arrives long before the proposal. `runtime.signature_niceness` runs large groups on threads with a higher nice value.
-**Measured** on one machine, with 7 validators pinned to 4 cores each, at 66,000 payments/s, alternately; the runs lost 5 to 15% of their time to other guests:
+**Measured** at 31fa3ffe, which has all of these changes, on 40 other VMs. Each row is one run of 25 to 36 s, without an audit. **These hosts were faster**: execution took 5.8 instead of 8.5 us
+per operation. So only the steps that shrank far more than that show a gain: at 30,000/s the interval fell from 7.6 to 2.0 ms.
 
-| ms | Off | 10 |
-|---|---|---|
-| Wait for owner signatures | 3.3, 5.2, 4.8 | 7.6, 6.9, 7.9 |
-| Debit batch | 23.9, 29.6, 35.0 | 32.1, 28.2, 34.6 |
+| Run | Median batch, ms | p50 / p99, ms | Worst window's p99 |
+|---|---|---|---|
+| 30,000/s | 22 | 94 / 237 | 291 |
+| 80,000/s | 37 | 163 / 426 | 490 |
+| The same, with large signature groups on threads at nice 10 | 39 | 166 / 376 | 432 |
+| The same, without the tree | 38 | 195 / 896 | 1,114 |
+| The same, with 9 partitions; the generator was up to 1.2 s late | 43 | 310 / 1,274 | 1,440 |
+| 100,000/s, with 9 partitions | 52 | 261 / 1,165 | 1,414 |
+| 30,000/s, with ten members paused | 22 | 92 / 739 | 1,094 |
 
-On loopback a proposal arrives too soon for those checks to hide behind it, so this shows no gain.
+In the pause, the worst second's p99 was 1,395 ms in the first two seconds, and 294 ms after them.
+
+**The low priority was removed.** I expected votes and executions to wait less for a core, but no step of the median batch got shorter. One slow leader explains as much as the difference at the p99.
+On one machine, with 7 validators of 4 cores at 66,000/s, it only lengthened the wait for signatures, from 3.3, 5.2 and 4.8 ms to 7.6, 6.9 and 7.9. It could also starve those checks on a shared host.
+
+## A slow leader after an idle period
+
+In both runs at 80,000/s that began with a slow leader, it kept its term: for 6 s at 8 to 13 batches per second, and for 10 s at 3 to 11, while the others had about 25. That set the worst window.
+A leader expects a large batch to take as long as twice its predecessors' throughput would need, up to the target duration. After an idle period that throughput is 0, so anything below 300 ms passed.
+
+| Option | Verdict |
+|---|---|
+| Compare with the node's other partitions | Not built. Their loads can differ as much. |
+| Hand over after 1 s of batches of twice the usual duration, whatever their size | It also ended the term of a leader that drains a moderate backlog at a good rate, which `TestSlowLeaderHandsOverOnceItsExcessAddsUp` forbids. |
+| The same, only while the expected duration is at its bound | `TestBareQuorumWithASlowMemberKeepsItsThroughput` took 1.63 s instead of 1.24. There the slowest member sets the duration under any leader. |
+| **The same, only with spare voters** | Chosen. The price is one needless handover after a long outage. It has a unit test, and was not timed on separate machines. |
 
 ## A voter's CPU time
 

@@ -159,7 +159,10 @@ func (p *Policy) RecordBatch(now time.Time, batch AppliedBatch) (totalDuration t
 	}
 	minDuration := max(NominalInterval, p.config.BatchInterval, expectedRoundTrips*batch.RoundTrip)
 	expectedDuration := p.speed.estimateDuration(cost, minDuration, p.GetTargetDuration())
-	return totalDuration, p.speed.recordOwnBatch(duration-batch.MarginOverrun, expectedDuration)
+	duration -= batch.MarginOverrun
+	// In a bare quorum the slowest member sets the duration, under any leader.
+	needsComparison := expectedDuration >= p.GetTargetDuration() && batch.HasSpareVoters
+	return totalDuration, p.speed.recordOwnBatch(duration, expectedDuration) || p.speed.recordUnmatchedBatch(duration, minDuration, needsComparison)
 }
 
 // IsLeaderCensoring reports whether batches have omitted work for the censorship timeout

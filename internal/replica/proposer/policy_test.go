@@ -80,3 +80,38 @@ func TestLeaderIsSlowOnlyInComparisonWithItsPredecessor(t *testing.T) {
 		require.Equal(t, test.expectsSlow, runBatch(true, 0, test.ownDuration), "%+v", test)
 	}
 }
+
+func TestLeaderWithSlowBatchesAfterAnIdlePeriodHandsOverForAComparison(t *testing.T) {
+	const maxBatchCount = 100
+	for name, test := range map[string]struct {
+		ownDuration        time.Duration
+		hasSpareVoters     bool
+		expectedBatchCount int
+	}{
+		"fast":        {50 * time.Millisecond, true, maxBatchCount},
+		"slow":        {110 * time.Millisecond, true, handoverBatches + 10},
+		"bare quorum": {110 * time.Millisecond, false, maxBatchCount},
+	} {
+		policy, now := NewPolicy(Config{RoundTimeout: 500 * time.Millisecond, CensorshipTimeout: 3 * time.Second}), time.UnixMilli(1)
+		runBatch := func(isOwnProposal bool, operationCount int, duration time.Duration) (isSlow bool) {
+			certificate := &protocol.Certificate{Header: protocol.Header{Timestamp: protocol.NewTimestamp(now)}}
+			policy.RecordProposal(now)
+			now = now.Add(duration)
+			_, isSlow = policy.RecordBatch(now, AppliedBatch{
+				Certificate: certificate, Counts: engine.BodyCounts{Operations: operationCount}, IsOwnProposal: isOwnProposal, HasSpareVoters: test.hasSpareVoters,
+			})
+			return isSlow
+		}
+		for range maxBatchCount {
+			runBatch(false, 0, 15*time.Millisecond)
+		}
+		policy.RecordLeaderChange(now)
+
+		batchCount := 1
+		for batchCount < maxBatchCount && !runBatch(true, 1000, test.ownDuration) {
+			batchCount++
+		}
+
+		require.Equal(t, test.expectedBatchCount, batchCount, name)
+	}
+}
