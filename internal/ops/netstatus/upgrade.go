@@ -2,6 +2,7 @@ package netstatus
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,7 +14,7 @@ func (s *Survey) CheckDrain(next *protocol.EpochRecord) error {
 	upgraded := next.DeriveUpgrade()
 	var outdated []string
 	for index := range s.Nodes {
-		if report := &s.Nodes[index]; lacksVersion(report, upgraded) {
+		if report := &s.Nodes[index]; lacksVersion(report, upgraded) && !slices.Contains(outdated, report.Node.Name) {
 			outdated = append(outdated, report.Node.Name)
 		}
 	}
