@@ -21,11 +21,15 @@ func TestMembersDoNotVoteWithoutTheStatementOfTheirGeneration(t *testing.T) {
 		spec.ProtocolVersion, spec.Archives, spec.Config.Testing.TraceFile = protocol.Version4, 1, ""
 	})
 	keptBalance := n.payAcrossPartitions()
-	n.WaitUntilDrained(n.ListNodes())
-	require.NoError(t, n.Wipe(n.NewContext(), n.ListValidatorNodes()))
-	proposalPath := n.proposeStatement("resume", "")
-	n.submitStatement("resume", proposalPath, "", n.ListValidatorNodes(0)...)
-	n.requireConsistentLedger(keptBalance)
+	var proposalPaths []string
+	for range 2 {
+		n.WaitUntilDrained(n.ListNodes())
+		require.NoError(t, n.Wipe(n.NewContext(), n.ListValidatorNodes()))
+		path := n.proposeStatement("resume", "")
+		n.submitStatement("resume", path, "", n.ListValidatorNodes(0)...)
+		n.requireConsistentLedger(keptBalance)
+		proposalPaths, keptBalance = append(proposalPaths, path), keptBalance+1
+	}
 
 	require.NoError(t, n.Kill(n.NewContext(), n.ListNodes()))
 	records := n.listResumeRecords(n.Path)
@@ -34,15 +38,20 @@ func TestMembersDoNotVoteWithoutTheStatementOfTheirGeneration(t *testing.T) {
 		require.NoError(t, os.Remove(path))
 	}
 	require.NoError(t, n.Start(n.NewContext(), n.ListNodes()))
-	for _, node := range n.ListValidatorNodes() {
-		n.waitUntilStatementIsMissing(node)
+
+	// The second statement names the first.
+	for _, path := range slices.Backward(proposalPaths) {
+		for _, node := range n.ListValidatorNodes() {
+			n.waitUntilStatementIsMissing(node)
+		}
+		n.waitUntilCommandEnds("", "resume", "submit", path, "--admin", n.ListValidatorNodes(3)[0].Addresses.Admin)
 	}
 
-	n.waitUntilCommandEnds("", "resume", "submit", proposalPath, "--admin", n.ListValidatorNodes(3)[0].Addresses.Admin)
-
-	n.requireConsistentLedger(keptBalance + 1)
+	n.requireConsistentLedger(keptBalance)
 	for _, node := range n.ListNodes() {
-		n.waitUntil(func() bool { return len(n.listResumeRecords(n.loadFiles(node).Config.DataDirectory)) > 0 })
+		n.waitUntil(func() bool {
+			return len(n.listResumeRecords(n.loadFiles(node).Config.DataDirectory)) == len(proposalPaths)
+		})
 	}
 }
 
