@@ -40,7 +40,9 @@ func newCall(ctx context.Context, cancel context.CancelCauseFunc, shared *budget
 		ctx: ctx, cancel: cancel, budgets: shared, client: host.String(),
 		isHTTP1: request.ProtoMajor == 1, controller: http.NewResponseController(writer),
 	}
-	c.writer = &responseWriter{ResponseWriter: writer, releaseReadSlot: func() {}, watchdog: newWatchdog(func() { c.setWriteDeadline(time.Now()) })}
+	c.writer = &responseWriter{
+		ResponseWriter: writer, releaseReadSlot: func() {}, timeout: writeTimeout, watchdog: newWatchdog(func() { c.setWriteDeadline(time.Now()) }),
+	}
 	return c
 }
 
@@ -104,9 +106,10 @@ func newWatchdog(expire func()) *time.Timer {
 	return timer
 }
 
-// responseWriter fails if the client takes less than writeChunkBytes in writeTimeout.
+// responseWriter fails if the client takes less than writeChunkBytes in timeout.
 type responseWriter struct {
 	http.ResponseWriter
+	timeout         time.Duration
 	watchdog        *time.Timer
 	hasBufferedData bool
 	// releaseReadSlot precedes each write, so that no read slot is held while the client is slow.
@@ -120,7 +123,7 @@ func (w *responseWriter) Write(data []byte) (total int, err error) {
 	defer w.watchdog.Stop()
 	for chunk := range slices.Chunk(data, writeChunkBytes) {
 		w.hasBufferedData = true
-		w.watchdog.Reset(writeTimeout)
+		w.watchdog.Reset(w.timeout)
 		count, err := w.ResponseWriter.Write(chunk)
 		total += count
 		if err != nil {
@@ -134,6 +137,6 @@ func (w *responseWriter) Write(data []byte) (total int, err error) {
 func (w *responseWriter) Flush() {
 	defer w.watchdog.Stop()
 	w.hasBufferedData = false
-	w.watchdog.Reset(writeTimeout)
+	w.watchdog.Reset(w.timeout)
 	w.ResponseWriter.(http.Flusher).Flush()
 }

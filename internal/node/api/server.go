@@ -180,7 +180,7 @@ func (s *Server) newHTTPServer() *http.Server {
 
 // Serve accepts connections until Close, and then returns nil.
 func (s *Server) Serve(socket net.Listener) error {
-	listener := budget.NewListener(socket, s.budgets.maxConnections)
+	listener := budget.NewListener(pacedListener{socket}, s.budgets.maxConnections)
 	s.listener.Store(listener)
 	var err error
 	if s.config.TLS != nil {
