@@ -156,6 +156,7 @@ An entry without a note applies to every protocol version. The code of versions 
 | [Leaving a lagging entry node](lagging-entry-nodes.md) | |
 | [Three answers that could make a backend pay twice](answers-that-can-pay-twice.md) | |
 | [Reads outside the loop](reads-outside-the-loop.md) | |
+| [Pipelined balance reads](pipelined-reads.md) | |
 | [Watch streams](watch-streams.md) | |
 | [Receipts that prove one leg](private-receipts.md) | From version 2 |
 | [Access control](access-control.md) | |

@@ -35,8 +35,40 @@ so differences below about 20% are noise. The parts were not measured separately
 Two cases did not show the old defect at first. With every core available, the old streams also caught up. And nginx 1.31 without any directive
 delayed nothing, so the row sets `proxy_http_version 1.0`.
 
+## At 30,000 payments/s, on version 4
+
+Measured like [the reads](pipelined-reads.md#results), for 8 s, three runs each.
+
+| Load | Median settlement, ms | A validator's CPU time per payment, us |
+|---|---|---|
+| No streams | 20.9, 17.5, 18.6 | 72, 75, 73 |
+| `--watched-chains 100000` | 17.2, 18.4, 17.8 | 80, 78, 80 |
+| `--watch-streams 10000` | 25.5, 21.4, 19.7 | 100, 97, 96 |
+
+**10,000 single-chain streams raise the median by 15%, and the goal was 10%.** They add 0.7 cores to each node of four cores, and a node lengthens its batch interval as its idle time shrinks.
+The 16,000 updates and about 8,000 idle responses per second are one HTTP/2 write each, and the profile has no other large part. Waking a stream at most every 25 ms would save a quarter of the updates' writes (estimated), and was not built.
+
+After an outage of 5 s, both kinds together took 10.9, 11.8 and 12.5 s to be current, although the load ended 4 s after the outage. The hypervisor disturbed two of those runs.
+All have one credential, and so one read slot on each node. The next rows are single runs on a busy machine.
+
+| Change | Recovery |
+|---|---|
+| The cache keeps the blocks of version 4 encoded. Decoded, it held about two seconds of batches (estimated). | 9.9 s |
+| Also: a stream keeps the slot for 2 ms, and builds several responses before it writes. Before, a stream of 10,000 chains advanced by one batch for each round of 2,500 others. | 7.4 s |
+
+The three scripts that showed the original defects pass: nginx 1.22 delays no credit, 4,000 idle streams do not raise the median, and 300 resumed streams are current within 5 s (one run each).
+
+## Slow consumers
+
+A consumer must read 32 KiB in 10 s, but a node cut off one that read 64 KiB/s. The kernel accepted 4 MB, and wakes the writer only once a third of that has left. Measured over HTTP/1.1 on loopback:
+
+| Change | Slowest rate tried that survived |
+|---|---|
+| None | None of 4, 16 and 64 KiB/s |
+| `TCP_NOTSENT_LOWAT` of 32 KiB | 16 KiB/s, but not 8. The consumer's own kernel reopens its window only after about 100 KB. |
+| Also 60 s for each write of a watch stream | 3.2 KiB/s, the documented minimum, for 100 s |
+
 ## Not done
 
-- No run was at 30,000 payments/s.
 - Single-chain streams that lag by more than the cache holds read batches by themselves again. `WatchChains` does not depend on the cache.
-- A consumer near the documented minimum rate was not tested.
+- Other responses keep the 10 s, so a client of HTTP/1.1 needs about 10 KiB/s for them. A longer wait would let a stalled client hold megabytes of the budget for longer.
