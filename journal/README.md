@@ -21,6 +21,7 @@ An entry without a note applies to every protocol version. The code of versions 
 | [Savepoint files of version 4](savepoint-files.md) | Version 4 |
 | [The rejoin of version 4](rejoin-in-one-pass.md) | Version 4. A lone joiner now makes [two passes](records-first.md) |
 | [What a joiner of version 4 does before it is ready](records-first.md) | Version 4 |
+| [Eight million chains on one node](eight-million-chains.md) | Version 4 |
 | [A wiped archive restores like a validator](archive-restore.md) | Version 4 |
 | [The cut check on nodes](cut-check.md) | Version 4 |
 | [Reads, proofs and credit lookups on version 4](reads-on-version-4.md) | Version 4 |

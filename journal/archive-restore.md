@@ -10,10 +10,15 @@ It opens genesis or the snapshot as before, so it needs no peer. If the network 
 searches for a pivot, and fetches no batch for up to two fetch timeouts. The restore leaves a gap in its log. An archive already reported such a gap as
 missing, refilled it downward by parent hashes with all votes checked, and indexed what it could read. So no new state or message was needed.
 
+## Measured
+
+At 51fc64b8, with 2 GB, 10,000 payments/s, no history store and 95 s or more of history, one unaudited run: the archive was ready in 10.5, 6.7 and 6.8 s,
+and a validator in 4.3, 4.0 and 4.1 s. The archive first builds the genesis state, whose records the restore then reuses.
+
 ## Costs
 
 - The archive does not execute the skipped batches. A quorum has certified them, and `cairn archive verify` and `cairn audit` can replay them.
-- It still imports genesis or the snapshot first, which is wasted if it then restores. Skipping that needs a second path through the start,
+- It still imports genesis or the snapshot first. Skipping that needs a second path through the start,
   including the checks of its stores against a rollback.
 - On an upgraded network without a snapshot of version 4, it executes the batches of version 3 first.
 - An archive whose disk is only old still executes every batch.
