@@ -106,7 +106,9 @@ func (r *balanceRead) fetchBalances(ctx context.Context) {
 		agreed, err = runRead(ctx, r.client, r.partition, r.options, r.collectAgreement)
 	}
 	if len(r.ids) > 1 && errors.Is(err, ErrPermissionDenied) {
-		err = nil // The credential may cover some of the chains.
+		r.fetchHalves(ctx)
+		close(r.attested)
+		return
 	}
 	var unproven []int
 	for index := range r.ids {
@@ -130,12 +132,24 @@ func (r *balanceRead) fetchBalances(ctx context.Context) {
 	r.fetchProvenBalances(ctx, unproven)
 }
 
+// fetchHalves separates the chains that the credential covers from the others, with few calls if those are few.
+func (r *balanceRead) fetchHalves(ctx context.Context) {
+	r.results = r.results[:0]
+	for ids := range slices.Chunk(r.ids, (len(r.ids)+1)/2) {
+		half := newBalanceRead(r.client, r.partition, r.options)
+		half.ids = ids
+		half.fetchBalances(ctx)
+		r.results = append(r.results, half.results...)
+	}
+}
+
 // collectAgreement returns the balances on which the first f+1 members agree, and nil for the others. Each block is the chain's
 // latest at the returned position: it is no later than that, and an honest member at that position or above has no later one.
 func (r *balanceRead) collectAgreement(ctx context.Context, options ReadOptions) (*cairnv1.GetBalancesResponse, error) {
 	type answer struct {
 		response *cairnv1.GetBalancesResponse
 		attester PublicKey
+		endpoint *nodepool.Endpoint
 	}
 	c, chains := r.client, make([]uint64, len(r.ids))
 	for index, id := range r.ids {
@@ -145,16 +159,17 @@ func (r *balanceRead) collectAgreement(ctx context.Context, options ReadOptions)
 		request := &cairnv1.GetBalancesRequest{Partition: uint32(r.partition), Chains: chains, Options: c.buildReadOptions(endpoint, options)}
 		response, attester, err := callAttested(ctx, c, endpoint, request, cairnv1.CairnServiceClient.GetBalances)
 		if connect.CodeOf(err) == connect.CodeUnimplemented { // The node runs 0e0bb7a.
+			endpoint.MarkFailed()
 			return answer{}, nil
 		}
 		if err == nil {
 			err = r.checkResponse(ctx, response, options)
 		}
-		return answer{response, attester}, err
+		return answer{response, attester, endpoint}, err
 	}
 	c.discoverMembers(ctx, r.partition)
 	attesters := c.newAttesterSet(r.partition)
-	var agreed *cairnv1.GetBalancesResponse
+	var first answer
 	candidates := c.listCandidates(r.partition, options.Validator)
 	for each := range nodepool.CallKeys(ctx, candidates, max(attesters.countRequired(), 1), nodepool.ReadHedgeDelay, invoke) {
 		if each.Err != nil || each.Value.response == nil || c.config.TrustNodes {
@@ -163,7 +178,13 @@ func (r *balanceRead) collectAgreement(ctx context.Context, options ReadOptions)
 		if !attesters.addAnswer(each.Key, each.Value.attester) {
 			continue
 		}
-		agreed = intersectBalances(agreed, each.Value.response)
+		if first.response == nil {
+			first = each.Value
+		} else if removedCount := intersectBalances(first.response, each.Value.response); removedCount > max(len(r.ids)/4, maxHotChains) {
+			// One of the two lags far behind or is faulty, and makes every read need proofs. The next reads ask other members.
+			first.endpoint.MarkFailed()
+			each.Value.endpoint.MarkFailed()
+		}
 		attesterCount := 0
 		for key := range attesters.answered { // The committee may have changed since an earlier answer.
 			if c.isMember(key) {
@@ -171,7 +192,7 @@ func (r *balanceRead) collectAgreement(ctx context.Context, options ReadOptions)
 			}
 		}
 		if attesterCount >= attesters.countRequired() {
-			return agreed, nil
+			return first.response, nil
 		}
 	}
 	return nil, nil
@@ -194,20 +215,18 @@ func (r *balanceRead) checkResponse(ctx context.Context, response *cairnv1.GetBa
 	return err
 }
 
-// intersectBalances returns agreed, which may be nil, with the lower position and without the balances in which added differs.
-func intersectBalances(agreed, added *cairnv1.GetBalancesResponse) *cairnv1.GetBalancesResponse {
-	if agreed == nil {
-		return added
-	}
+// intersectBalances gives agreed the lower position, and removes the balances in which added differs.
+func intersectBalances(agreed, added *cairnv1.GetBalancesResponse) (removedCount int) {
 	if added.Position.BatchHeight < agreed.Position.BatchHeight {
 		agreed.Position = added.Position
 	}
 	for index, balance := range agreed.Balances {
 		if balance != nil && nodepool.SummarizeBalance(balance) != nodepool.SummarizeBalance(added.Balances[index]) {
 			agreed.Balances[index] = nil
+			removedCount++
 		}
 	}
-	return agreed
+	return removedCount
 }
 
 // fetchProvenBalances sets the results at indexes. One chain can fail a page, so each is then read by itself.

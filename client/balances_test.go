@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,7 +17,7 @@ import (
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
-const unopenedChain = 999
+const unopenedChain, deniedChain = 999, 1000
 
 // balanceNode reports ten times a chain's ID as its balance, and proves nothing.
 type balanceNode struct {
@@ -30,6 +31,9 @@ type balanceNode struct {
 
 func (n *balanceNode) GetBalances(ctx context.Context, request *cairnv1.GetBalancesRequest) (*cairnv1.GetBalancesResponse, error) {
 	n.callCount.Add(1)
+	if slices.Contains(request.Chains, deniedChain) {
+		return nil, cairnv1.NewError(cairnv1.ErrorReason_ERROR_REASON_PERMISSION_DENIED, "scripted").BuildStatus()
+	}
 	header := protocol.Header{Partition: PartitionID(request.Partition), Height: BatchHeight(max(n.height, request.Options.MinBatchHeight))}
 	certificate := codec.Encode(n.committee.CertifyBatch(header, &protocol.Body{}).Certificate)
 	response := &cairnv1.GetBalancesResponse{Position: &cairnv1.Position{BatchHeight: uint64(header.Height), Certificate: certificate}}
@@ -162,4 +166,40 @@ func TestAbandonedBalanceReadEndsItsRequestOnly(t *testing.T) {
 	c.Close()
 	_, err = c.GetBalance(t.Context(), 3, ReadOptions{})
 	require.ErrorContains(t, err, errClosed.Error())
+}
+
+func newRangeRead(c *Client, firstID, count ChainID) *balanceRead {
+	read := newBalanceRead(c, 0, ReadOptions{})
+	for offset := range count {
+		read.ids = append(read.ids, firstID+offset)
+	}
+	return read
+}
+
+func TestChainOutsideTheScopeCostsTheOthersFewCalls(t *testing.T) {
+	first := &balanceNode{height: 5}
+	read := newRangeRead(newBalanceClient(t, first, &balanceNode{height: 5}), deniedChain, 256)
+
+	read.fetchBalances(t.Context())
+
+	require.ErrorIs(t, read.results[0].err, ErrPermissionDenied)
+	for index, result := range read.results[1:] {
+		require.NoError(t, result.err)
+		require.EqualValues(t, 10*read.ids[index+1], result.balance.Amount)
+	}
+	require.EqualValues(t, 2*8+1, first.callCount.Load())
+	require.Zero(t, first.proofCount.Load())
+}
+
+func TestMembersThatDifferOnMostBalancesAreAskedLast(t *testing.T) {
+	c := newBalanceClient(t, &balanceNode{height: 5}, &balanceNode{height: 5, alter: func(_ context.Context, response *cairnv1.GetBalancesResponse) {
+		for _, balance := range response.Balances {
+			balance.Balance++
+		}
+	}})
+	_, err := newRangeRead(c, 1, 100).collectAgreement(t.Context(), ReadOptions{})
+	require.NoError(t, err)
+	for _, endpoint := range c.pool.ListEndpoints() {
+		require.True(t, endpoint.HasRecentFailure())
+	}
 }

@@ -57,8 +57,8 @@ func (n *node) AddResumeStatement(statement *protocol.ResumeStatement) error {
 	if err := n.waitUntilStarted(); err != nil {
 		return err
 	}
-	if n.restoreCertifiedStatement(statement) {
-		return nil
+	if n.isStatementMissing(statement) {
+		return n.restoreStatement(statement)
 	}
 	if err := n.acceptResumeStatement(statement); err != nil {
 		return fmt.Errorf("resume statement: %w", err)

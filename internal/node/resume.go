@@ -113,17 +113,21 @@ func (n *node) acceptResumeStatement(statement *protocol.ResumeStatement) error 
 	return nil
 }
 
-// restoreCertifiedStatement accepts statement, however old, if a partition's generation depends on it and the node lacks it.
-func (n *node) restoreCertifiedStatement(statement *protocol.ResumeStatement) (isAccepted bool) {
-	for _, hosted := range n.listPartitions() {
+// isStatementMissing reports whether governance has signed statement, and a partition's generation depends on it. It may have expired.
+func (n *node) isStatementMissing(statement *protocol.ResumeStatement) bool {
+	return statement.NotBefore != 0 && slices.ContainsFunc(n.listPartitions(), func(hosted hostedPartition) bool {
 		applied := hosted.replica.Status().Applied
-		if applied != nil && statement.NotBefore != 0 && n.verifier.FindMissingGeneration(&applied.Header) == statement.Generation() &&
-			n.verifier.VerifyPastResumeStatement(statement) == nil {
-			n.verifier.AcceptResumeStatement(statement)
-			return true
-		}
+		return applied != nil && n.verifier.FindMissingGeneration(&applied.Header) == statement.Generation()
+	}) && n.verifier.VerifyPastResumeStatement(statement) == nil
+}
+
+// restoreStatement saves and accepts a statement that isStatementMissing.
+func (n *node) restoreStatement(statement *protocol.ResumeStatement) error {
+	err := n.replicas.Load().directory.SaveResumeStatement(statement)
+	if err == nil {
+		n.verifier.AcceptResumeStatement(statement)
 	}
-	return false
+	return err
 }
 
 func (n *node) checkResumeCut(ctx context.Context, statement *protocol.ResumeStatement) error {

@@ -3,6 +3,7 @@ package archive
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
 
@@ -26,6 +27,9 @@ func TestMembersDoNotVoteWithoutTheStatementOfTheirGeneration(t *testing.T) {
 		n.WaitUntilDrained(n.ListNodes())
 		require.NoError(t, n.Wipe(n.NewContext(), n.ListValidatorNodes()))
 		path := n.proposeStatement("resume", "")
+		if len(proposalPaths) > 0 {
+			n.submitStatement("resume", removePreviousGeneration(t, path), "it follows the recovery of", n.ListValidatorNodes(0)...)
+		}
 		n.submitStatement("resume", path, "", n.ListValidatorNodes(0)...)
 		n.requireConsistentLedger(keptBalance)
 		proposalPaths, keptBalance = append(proposalPaths, path), keptBalance+1
@@ -73,4 +77,13 @@ func (n *testNetwork) waitUntilStatementIsMissing(node localnet.Node) {
 			return partition.RecoveryCause == string(recovery.CauseMissingStatement)
 		})
 	})
+}
+
+func removePreviousGeneration(t *testing.T, path string) (editedPath string) {
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	editedPath = filepath.Join(t.TempDir(), "edited.json")
+	edited := regexp.MustCompile(`("previous_generation_ms": *)\d+`).ReplaceAll(content, []byte("${1}0"))
+	require.NoError(t, os.WriteFile(editedPath, edited, 0o600))
+	return editedPath
 }

@@ -237,7 +237,7 @@ func (r *reader) PeekChain(id protocol.ChainID, needsProof bool) (engine.ChainVi
 	return version.buildView(), true
 }
 
-// PeekAccounts implements engine.AccountPeeker. It adds up the holds after it has released the mutex.
+// PeekAccounts implements engine.AccountPeeker. It adds up each chain's holds once, after it has released the mutex.
 func (r *reader) PeekAccounts(ids []protocol.ChainID, heads []engine.AccountHead) *protocol.Certificate {
 	rows, details := make([]v4.Row, len(ids)), make([]*account.Details, len(ids))
 	r.state.mutex.RLock()
@@ -246,10 +246,17 @@ func (r *reader) PeekAccounts(ids []protocol.ChainID, heads []engine.AccountHead
 	}
 	certificate := r.state.certificate
 	r.state.mutex.RUnlock()
-	for index := range ids {
-		if row, head := &rows[index], &heads[index]; head.Err == nil {
-			head.State = details[index].DescribeState(&row.State, certificate.Header.Timestamp)
+	indexesWithHolds := map[protocol.ChainID]int{}
+	for index, id := range ids {
+		row, head := &rows[index], &heads[index]
+		if firstIndex, isRepeated := indexesWithHolds[id]; isRepeated {
+			*head = heads[firstIndex]
+		} else if head.Err == nil {
+			head.State = account.DescribeState(&row.State, &details[index].Extension, certificate.Header.Timestamp)
 			head.Height, head.BatchHeight = row.Height, row.BatchHeight
+			if len(details[index].Holds) > 0 {
+				indexesWithHolds[id] = index
+			}
 		}
 	}
 	return certificate

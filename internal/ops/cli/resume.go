@@ -94,6 +94,9 @@ func printResumeStatement(output io.Writer, resume *governance.Resume) {
 	for _, batch := range resume.Batches {
 		fmt.Fprintf(output, "partition %d\tresumes after batch %s\n", batch.Partition, batch)
 	}
+	if resume.Previous != 0 {
+		fmt.Fprintf(output, "follows\tthe recovery of %s\n", resume.Previous)
+	}
 	fmt.Fprintf(output, "effect\tany payment that was confirmed later is lost\nvalid\tfrom %s to %s\n",
 		formatTimestamp(int64(resume.NotBefore)), formatTimestamp(int64(resume.NotAfter)))
 }

@@ -481,6 +481,9 @@ func (s *ResumeSurvey) CheckStatement(ctx context.Context, statement *protocol.R
 	if !slices.Equal(statement.Batches, expected) {
 		return fmt.Errorf(`it names batches %v, but the latest consistent end is %v: run "cairn resume propose" again`, statement.Batches, expected)
 	}
+	if statement.Previous != s.Generation {
+		return fmt.Errorf(`it follows the recovery of %s, but the latest one at that end is of %s: run "cairn resume propose" again`, statement.Previous, s.Generation)
+	}
 	if err := s.network.VerifyResumeSigners(statement); err != nil {
 		return fmt.Errorf("it needs the signatures of the governance before and after a committee change that it undoes, or else of the latest: %w", err)
 	}
