@@ -19,7 +19,7 @@ import (
 func launchVersion3Cluster(t *testing.T) *testCluster {
 	skipUnlessVersion(t, protocol.Version3)
 	loadEpochs := func(config *Config) { require.NoError(t, config.Store.LoadEpochChanges(config.Verifier)) }
-	return launchCluster(t, loadEpochs, func(c *testCluster) {
+	return launchCluster(t, loadEpochs, withLeaderTerm(time.Hour), func(c *testCluster) {
 		c.committee.Genesis.OperationTTL, c.committee.Genesis.OutcomeRetention = time.Minute, 2*time.Minute
 	})
 }
@@ -118,6 +118,23 @@ func TestDrainThatDoesNotFinishIsCancelled(t *testing.T) {
 	require.InDelta(t, timeoutSeconds+0.5, header.Timestamp.Sub(startTime).Seconds(), 0.5)
 	c.setFaults(fault.Settings{})
 	c.nodes[1].requireBalances(999, 1001, 999, 1001)
+}
+
+func TestLeaderThatDoesNotEndTheDrainIsReplaced(t *testing.T) {
+	c := launchVersion3Cluster(t)
+	c.holdPayment()
+	c.startDrain(600)
+	c.RunFor(time.Second)
+	leader := c.nodes[slices.IndexFunc(c.nodes, func(n *testNode) bool { return n.leader.current == n.self })]
+	withoutNotices := leader.config
+	withoutNotices.Archive = true
+	leader.drain.config = &withoutNotices
+
+	c.setFaults(fault.Settings{})
+	c.waitForHeaders("drained batch", c.nodes, func(header *protocol.Header) bool { return header.DrainedSince != 0 })
+	c.RunFor(DefaultOptions().CensorshipTimeout / 2)
+	require.True(t, leader.config.Verifier.LatestEpoch().IsDraining())
+	c.waitForVersion4(c.nodes...)
 }
 
 func TestVotersRejectABatchThatBreaksTheRulesOfADrain(t *testing.T) {
