@@ -29,6 +29,9 @@ The partitions wait for a resume statement, which keeps every payment that the a
 | Switch the package to version 4 | Rejected by reasoning: stored networks still run version 3 |
 | Two passes in `TestMain` | Chosen. 71 s on three cores, without the race detector |
 
+With the race detector, the tests of slow links took most of a first pass of over 9 minutes on four cores. So the pass of version 3
+omits the one that only fetches batches, and the faster link of the others.
+
 17 of the 48 test a mechanism of version 3, or have a counterpart for version 4, and skip the other pass. 30 needed a fixture: a mock sibling that sends tips,
 an empty batch in the new format, or a second payment to leave a tail. One found a defect.
 
@@ -61,6 +64,16 @@ formats in the mock peer. Two scripts of that mock had passed before their port,
 
 Seeds 7,000,000 to 7,002,999 pass on version 4 at 217498d8, in 21 minutes on one core. They certified 363,788 batches, with 633 mass wipes and 1,425 committee changes.
 The simulator's tests that name no version also pass with `-sim.version 4`, in 110 s of CPU time. By default they still run version 3.
+
+## A joiner's download
+
+`test/measurements/joiner_download.sh 12000` at 217498d8, one run: 4 validators, 250,000 chains, default retention, and uniform payments from 125,000 senders
+to 125,000 recipients, so that over 99.9% of the pairs are new (estimated). No payment failed. A validator was wiped 320 s after each load.
+
+| Payments | Downloaded |
+|---|---|
+| 2,016,000 | 24,367,229 bytes |
+| 20,160,000 | 24,912,063 bytes, which is 2.2% more. The target is at most 10%. |
 
 ## Code for running nodes of old releases
 

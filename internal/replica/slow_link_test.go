@@ -150,7 +150,11 @@ func (l *slowLink) requireTransfer(byteCount int) {
 
 // runOnSlowLinks passes test the number of bytes that take the link 20 s.
 func runOnSlowLinks(t *testing.T, test func(t *testing.T, bitsPerSecond int, roundTrip time.Duration, byteCount int)) {
-	for _, megabits := range []int{5, 20} {
+	rates := []int{5, 20}
+	if genesisVersion < protocol.Version4 {
+		rates = rates[:1] // The faster link has four times the data, which takes minutes under the race detector.
+	}
+	for _, megabits := range rates {
 		for _, roundTrip := range []time.Duration{2 * time.Millisecond, 200 * time.Millisecond} {
 			t.Run(fmt.Sprintf("%d Mbit/s, %s", megabits, roundTrip), func(t *testing.T) { test(t, megabits*1e6, roundTrip, megabits*1e6/8*20) })
 		}
@@ -170,6 +174,7 @@ func TestSnapshotsCrossASlowLinkAtItsRate(t *testing.T) {
 }
 
 func TestBatchesCrossASlowLinkAtItsRate(t *testing.T) {
+	skipUnlessVersion(t, protocol.Version4) // It is slow, and every version fetches batches with the same code.
 	for _, batchBytes := range []int{64 << 10, 4 << 20} {
 		t.Run(fmt.Sprintf("batches of %d KiB", batchBytes>>10), func(t *testing.T) {
 			runOnSlowLinks(t, func(t *testing.T, bitsPerSecond int, roundTrip time.Duration, byteCount int) {
