@@ -50,6 +50,16 @@ Counting a chain's undelivered messages walked them all. Each entry of its list 
 - **The client would not matter.** The first three runs at 300,000 reads/s answered under half of them, and payments took 1.9 s, while the nodes were no busier than without reads. The callers of one request wake together, and then queued at the
   client's mutex and at two shared contexts. After taking those locks out of the client and the generator, one process made 300,000 reads/s on four cores. The two changes were not measured separately.
 
+## Review
+
+A model that had not written the code found no wrong balance, and three ways to make a request about a hundred times dearer.
+
+| Cause | Now |
+|---|---|
+| A request repeats a chain with 10,000 holds: 129 ms, for a charge of 1.2 ms (measured) | Each chain's holds are added up once. |
+| One chain of a merged request is outside the token's scope, so each was read by itself. | The client halves the request: 17 calls for 256 chains (measured). |
+| A faulty member differs on every balance, so each needs a proof. | The client ranks it, and the member that it was compared with, last for 10 s. One that differs on under a quarter is not noticed. |
+
 ## Not done
 
 - `GetChain` still takes a call and a proof each.

@@ -56,7 +56,7 @@ All have one credential, and so one read slot on each node. The next rows are si
 | The cache keeps the blocks of version 4 encoded. Decoded, it held about two seconds of batches (estimated). | 9.9 s |
 | Also: a stream keeps the slot for 2 ms, and builds several responses before it writes. Before, a stream of 10,000 chains advanced by one batch for each round of 2,500 others. | 7.4 s |
 
-The three scripts that showed the original defects pass: nginx 1.22 delays no credit, 4,000 idle streams do not raise the median, and 300 resumed streams are current within 5 s (one run each).
+The three scripts that showed the original defects pass: nginx 1.22 delays no credit, 4,000 idle streams do not raise the median, and 300 resumed streams are current within 5 s (two runs each, before and after these changes).
 
 ## Slow consumers
 
