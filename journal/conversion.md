@@ -56,6 +56,8 @@ since a head holds only the root of the recent channels. Generating those channe
 The benchmark now has channels to 200 recipients. With them, on a virtual disk at a load of 19, three conversions took 2.3 to 2.4 s from the page cache, and 2.5 to 2.9 s after the
 store's files were evicted from it. Each of those read 435 MB, with 88,000 system calls. The disk's host may have cached them. A week's channels were not measured. They add at most 2 KiB to a head, or 0.5 GB.
 
+The live heap peaked at 742 MB (one run of three conversions, with `GOGC=10`), including the resulting state. In a node, the ledger of version 3 is still open then.
+
 All of the benchmark's heads are in one batch, which favors the cursor less than real heads, whose keys a lookup by chain would visit at random (reasoned).
 The limit is about 0.5 s (estimated): hashing 0.5 GB of heads once and 0.45 GB of segments twice, and 9 million index insertions at 100 ns, on 4 cores. I stopped at a fifth of the budget.
 
@@ -85,5 +87,8 @@ Its model of version 4 needs owners and subscribers, and the outcomes of the las
 
 Accounts cannot be recovered that way. A replay from genesis now follows them, but a closing of version 3 keeps its released format, so that `cmp` still compares closings of
 two releases. Only the file of an interrupted audit has them. A chain of closings that crosses the upgrade therefore reports `partial` until one starts from genesis.
+
+An audit that starts after the conversion first allowed two state hashes for any block that a client had read before its start. A review showed that this hid wrong answers for ever.
+It now finds the last batch of version 3 by a binary search, and reports `partial` if that is pruned.
 
 A channel and a stream can give two messages the same sender, recipient and sequence. So each window of the replay matches the earlier versions' messages before it applies version 4.

@@ -299,3 +299,67 @@ func TestConvertedLogDoesNotCoverEarlierCredits(t *testing.T) {
 	require.Zero(t, readState(engine.MessageQuery{Chain: refunded.Chain, Recipient: &recipient, Leg: &leg}).CreditSequence)
 	require.Equal(t, before.last.Header.Timestamp, readState(engine.MessageQuery{Chain: recipient, Sender: &refunded.Chain, Leg: &leg}).UnknownUntil)
 }
+
+// Random operations make records return to contents that version 3 has listed as garbage, and open the placeholder.
+func TestConvertedPartitionSurvivesGarbageCollectionRepairsAndCrashes(t *testing.T) {
+	runSeeds(t, 8, func(t *testing.T, seed uint64) {
+		before := newDrainedPartition(t, seed, seed%2 == 0)
+		after, random := before.mustOpenVersion4(before.store), before.random
+		after.commitBatch(nil, 0)
+		for step := range 60 {
+			var requests []engine.Request
+			for range random.IntN(10) {
+				requests = append(requests, after.drawRequest())
+			}
+			after.commitBatch(requests, time.Duration(random.IntN(4000))*time.Millisecond, placeholderChain, before.drawChain())
+			after.scheduler.RunFor(time.Second)
+			if step%7 == 0 {
+				after.refuseChain([]protocol.ChainID{placeholderChain, protocol.ChainID(random.IntN(genesisChainCount))}[random.IntN(2)], storage.ErrCorrupt)
+				after.scheduler.RunFor(time.Minute)
+			}
+			require.Empty(t, after.ListUnavailable(), "step %d", step)
+			require.NoError(t, after.CollectGarbage(after.Status().SavepointHeight))
+			if step%5 == 0 {
+				after.requireIntactAfterCrash()
+			}
+		}
+	})
+}
+
+func (c *convertedPartition) drawRequest() engine.Request {
+	before, operation := c.before, c.before.drawFields()
+	if operation.Kind == protocol.OperationSetRecord {
+		operation.Value = make([]byte, 2500*before.random.IntN(2))
+	}
+	if operation.Chain = before.drawChain(); before.random.IntN(10) == 0 {
+		operation.Chain = placeholderChain
+	}
+	if len(operation.Legs) > 0 && before.random.IntN(4) == 0 {
+		operation.Legs[0].Recipient = placeholderChain
+	}
+	operation.ID = before.drawID(c.last.Timestamp.Sub(before.last.Header.Timestamp))
+	request := engine.Request{Operation: &operation, Digest: operation.ComputeDigest(before.committee.Network.ID)}
+	if sender, err := c.ReadSender(operation.Chain); err == nil {
+		request.Key, _ = sender.FindSigningKey(&operation, &before.committee.Record)
+	}
+	return request
+}
+
+// requireIntactAfterCrash opens a copy of the store, replays its tail and scrubs it.
+func (c *convertedPartition) requireIntactAfterCrash() {
+	t := c.t
+	restarted := c.before.mustOpenVersion4(openPartitionStore(t, c.before.memory.CloneAfterCrash(1)))
+	if restarted.IsReplaying() {
+		tail := restarted.NewTail()
+		for !tail.IsComplete() {
+			batch := c.batches[tail.NextHeight()]
+			_, err := tail.AddBatch(&batch.Certificate.Header, batch.Body.Encoded())
+			require.NoError(t, err)
+		}
+		tail.Replay(func(err error) { require.NoError(t, err) })
+		restarted.scheduler.RunFor(time.Second)
+	}
+	require.NoError(t, restarted.ScrubChains(func(int) error { return nil }))
+	restarted.scheduler.RunFor(time.Millisecond)
+	require.Empty(t, restarted.ListUnavailable())
+}

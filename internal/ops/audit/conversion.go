@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
 	"github.com/corvane-pay/cairn/internal/ledger/genesis"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -169,17 +170,42 @@ func (a *auditor) detectStreams(ctx context.Context) error {
 }
 
 // checkChangedHashes reports the answers with two state hashes for one block, unless the conversion separates them. It must follow the replay.
-func (p *partition) checkChangedHashes() {
+func (p *partition) checkChangedHashes(ctx context.Context) {
+	converted, isExact := p.convertedHeight, true
+	if converted == 0 && p.version4 != nil && len(p.changedHashes) > 0 {
+		converted, isExact = p.findConvertedHeight(ctx)
+	}
+	isUnverified := false
 	for _, pair := range p.changedHashes {
 		before, after := pair[0].last.batchHeight, pair[1].first.batchHeight
-		isConverted := before <= p.convertedHeight && p.convertedHeight < after
-		if p.convertedHeight == 0 { // The replay has started after the conversion, if there was one.
-			isConverted = p.version4 != nil && before < min(after, p.start.height)
-		}
-		if !isConverted {
+		if converted == 0 && isExact || before > converted || before >= after || isExact && after <= converted {
 			p.reportDifferentStates(pair[0], pair[1])
+		} else if !isExact {
+			isUnverified = true
 		}
 	}
+	if isUnverified {
+		p.addLimitation(CheckEqualHashes, StatusPartial, "a block has two state hashes, and the batches that would show a change to protocol version 4 between them were not available")
+	}
+}
+
+// findConvertedHeight returns the last batch of version 3, which precedes the replay. If that is not readable, it returns an upper bound.
+func (p *partition) findConvertedHeight(ctx context.Context) (height protocol.BatchHeight, isExact bool) {
+	low, high := protocol.BatchHeight(0), p.start.height+1
+	for low+1 < high {
+		var header protocol.Header
+		middle := low + (high-low)/2
+		_ = p.source.StreamBatches(ctx, p.id, client.StreamOptions{After: middle - 1, Last: middle, PreferArchives: true}, func(batch *protocol.CertifiedBatch) error {
+			header = batch.Certificate.Header
+			return nil
+		})
+		if header.HasVersion(protocol.Version4) {
+			high = middle
+		} else {
+			low, isExact = middle, header.Converts
+		}
+	}
+	return low, isExact
 }
 
 // reportConversionLimits names the checks of version 4 that need more history than the replay has had.

@@ -266,7 +266,16 @@ func TestOnlyTheConversionChangesTheStateHashOfABlock(t *testing.T) {
 		require.NoError(t, runWithReads(options, readIdleChain(converted), readIdleChain(converted+1)).Err())
 		stale := n.recordRead(idleChain, converted, converted+7)
 		requireViolation(t, runWithReads(options, readIdleChain(converted+6), stale), CheckEqualHashes, "has state hash")
+		stale = n.recordRead(idleChain, converted, converted+1)
+		requireViolation(t, runWithReads(options, stale, readIdleChain(converted+2)), CheckEqualHashes, "state hash")
 	}
+
+	n.prunedHeight = protocol.BatchHeight(converted + 1)
+	report := runWithReads(Options{SincePath: laterClosing}, readIdleChain(converted), readIdleChain(converted+1))
+	require.NoError(t, report.Err())
+	require.Equal(t, StatusPartial, findStatus(report, CheckEqualHashes))
+	stale := n.recordRead(idleChain, converted, converted+2)
+	requireViolation(t, runWithReads(Options{SincePath: laterClosing}, stale, readIdleChain(converted+3)), CheckEqualHashes, "state hash")
 }
 
 func TestDetectsAWrongConversion(t *testing.T) {

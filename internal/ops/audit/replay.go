@@ -65,7 +65,7 @@ func (a *auditor) replayBatches(ctx context.Context) error {
 	_ = a.forEachPartition(func(p *partition) error {
 		p.checkUncertifiedObservations()
 		p.checkPagesAreComplete()
-		p.checkChangedHashes()
+		p.checkChangedHashes(ctx)
 		p.reportConversionLimits()
 		if !a.endsInThePast() {
 			p.checkClientResults()

@@ -46,6 +46,8 @@ type streamNetwork struct {
 	epoch protocol.EpochRecord
 	// submitEarlier, if set, takes the requests for the partitions that are not converted yet.
 	submitEarlier func(executor.Request) bool
+	// prunedHeight is the last batch that is not served.
+	prunedHeight protocol.BatchHeight
 	// lastStreamedHeight, if positive, is followed by an error. positionVersion, if positive, is that of each position.
 	lastStreamedHeight protocol.BatchHeight
 	positionVersion    uint32
@@ -286,6 +288,9 @@ func (n *streamNetwork) ConnectNode(client.Node) service { return streamNode{net
 func (n *streamNetwork) StreamBatches(
 	_ context.Context, id protocol.PartitionID, options client.StreamOptions, visit func(*protocol.CertifiedBatch) error,
 ) error {
+	if options.After < n.prunedHeight {
+		return client.ErrPruned
+	}
 	for _, batch := range n.partitions[id].batches[options.After:] {
 		height := batch.Certificate.Header.Height
 		if err := visit(batch); err != nil || height == options.Last {

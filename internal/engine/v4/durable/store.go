@@ -69,9 +69,11 @@ func (s *Store) ReadStoredSnapshot(header *protocol.Header, chain protocol.Chain
 
 // VisitStoredEntry is savepoint.Lease.VisitStoredEntry for the savepoint at header, or for its conversion.
 func (s *Store) VisitStoredEntry(header *protocol.Header, chain protocol.ChainID, needsParts bool, visit func(*pieces.Entry) error) error {
-	lease := s.AcquireLease(header)
+	var lease *savepoint.Lease
 	if isConvertible(header) {
 		lease = s.Rows.AcquireLease(header.Height)
+	} else {
+		lease = s.AcquireLease(header)
 	}
 	if lease == nil {
 		return fmt.Errorf("read the snapshot of chain %d: the savepoint at batch %d is gone", chain, header.Height)
