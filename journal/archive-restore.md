@@ -20,7 +20,6 @@ and a validator in 4.3, 4.0 and 4.1 s. The archive first builds the genesis stat
 - The archive does not execute the skipped batches. A quorum has certified them, and `cairn archive verify` and `cairn audit` can replay them.
 - It still imports genesis or the snapshot first. Skipping that needs a second path through the start,
   including the checks of its stores against a rollback.
-- On an upgraded network without a snapshot of version 4, it executes every batch, as before.
 - An archive whose disk is only old still executes every batch.
 
 ## Rejected

@@ -32,8 +32,6 @@ func (r *Replica) continueArchiveStart() (holdsFetches bool) {
 		start.waitTime = now
 	}
 	switch {
-	case !r.startup.pivot.Header.HasVersion(protocol.Version4):
-		start.isPending = false
 	case r.isArchiveFarBehind():
 		start.isSearching = true
 		r.startRestore()
@@ -52,6 +50,7 @@ func (r *Replica) isArchiveFarBehind() bool {
 	applied, target := &selectHighest(r.follower.applied, r.startup.pivot).Header, &r.getTargetCertificate().Header
 	tip := r.log.Tip()
 	isLogTrusted := r.log.NextHeight() == 1 || tip != nil && tip.Header.Epoch == r.config.Verifier.LatestEpoch().Epoch
-	return isLogTrusted && target.Height > applied.Height+protocol.BatchHeight(r.options.MaxArchiveLagBatches) &&
+	return isLogTrusted && target.HasVersion(protocol.Version4) &&
+		target.Height > applied.Height+protocol.BatchHeight(r.options.MaxArchiveLagBatches) &&
 		target.Timestamp.Sub(applied.Timestamp) > maxLagIntervals*r.network.CheckpointInterval
 }

@@ -65,6 +65,36 @@ func TestVersion4EmptyArchiveIsCurrentBeforeItHasItsHistory(t *testing.T) {
 	require.Zero(t, archive.Status().Restore.StartTime)
 }
 
+func TestEmptyArchiveOfAnUpgradedNetworkRestoresVersion4(t *testing.T) {
+	skipUnlessVersion(t, protocol.Version3)
+	signer := protocoltest.NewSigner("archive")
+	c := launchCluster(t, func(config *Config) {
+		require.NoError(t, config.Store.LoadEpochChanges(config.Verifier))
+		config.Archive, config.Options.MaxArchiveLagBatches = config.Signer.PublicKey() == signer.PublicKey(), 10
+	})
+	for range 30 {
+		require.NoError(t, c.nodes[0].submitOperation(c.newTransfer(0, 1, 0)).Err)
+		c.RunFor(300 * time.Millisecond)
+	}
+	archive := &testNode{cluster: c, signer: signer}
+	c.nodes = append(c.nodes, archive)
+	restartWithEmptyDisks([]*testNode{archive})
+	c.waitUntilArchiveIsComplete(archive)
+	require.Zero(t, archive.Status().Restore.PivotHeight, "an archive executes a network of version 3")
+
+	c.startDrain(60)
+	c.waitForVersion4(c.nodes...)
+	c.nodes[0].waitForSavepoint()
+	restartWithEmptyDisks([]*testNode{archive})
+	c.waitUntilArchiveIsComplete(archive)
+	require.True(t, archive.startup.pivot.Header.HasVersion(protocol.Version4))
+	require.Positive(t, archive.Status().Restore.PivotHeight)
+
+	archive.restartProcess()
+	c.waitUntilArchiveIsComplete(archive)
+	require.Zero(t, archive.Status().Restore.StartTime)
+}
+
 // batchOnlySender sends no message about snapshots.
 type batchOnlySender struct{ peer.Sender }
 
