@@ -61,6 +61,7 @@ func (n *channelNetwork) requireOnlyLatestSnapshots(chainCount int) {
 
 // The sizes cover one leaf, a packed tree and a large chain.
 func TestChainsWithManyChannelsLoseAndLeakNoPage(t *testing.T) {
+	t.Parallel()
 	channelCounts := []int{150, 400, 1300, 3000}
 	rapid.Check(t, func(t *rapid.T) {
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
@@ -84,6 +85,7 @@ func TestChainsWithManyChannelsLoseAndLeakNoPage(t *testing.T) {
 }
 
 func TestChainsThatAreNeverIdleStayWithinTheCacheBudget(t *testing.T) {
+	t.Parallel()
 	const chainCount, channelCount, cacheBytes = 10, 1000, 100 << 10
 	n := newChannelNetwork(t, chainCount, cacheBytes)
 	for id := range protocol.ChainID(chainCount) {

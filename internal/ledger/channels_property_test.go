@@ -117,6 +117,7 @@ func (s *channelSchedule) requireStoredInvariants() {
 }
 
 func TestChannelsSurviveFailedSavesCrashesAndRepairs(t *testing.T) {
+	t.Parallel()
 	pageCache := storage.NewPageCache(testPageCacheBytes)
 	rapid.Check(t, func(t *rapid.T) {
 		options := DefaultOptions()

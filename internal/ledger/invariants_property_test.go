@@ -121,6 +121,7 @@ func (s *randomSchedule) certifyIdleBatches(batchCount int) {
 }
 
 func TestInvariantsHoldAfterEveryTask(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		options := DefaultOptions()
 		options.CacheBytes = rapid.SampledFrom([]int{0, 4_000, 60_000, 1 << 30}).Draw(t, "cache bytes")

@@ -30,6 +30,7 @@ func hashContent(t require.TestingT, version *chain.Chain) protocol.Hash {
 }
 
 func TestLaterBatchesAndDiscardedProposalsChangeNoVersionOfAReader(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 		n := newChannelNetwork(t, mixedChainCount, rapid.SampledFrom([]int{0, 40_000, 1 << 30}).Draw(t, "cache bytes"))

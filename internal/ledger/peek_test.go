@@ -14,6 +14,7 @@ import (
 )
 
 func TestPeekChainSeesOnlyWholeCommitsInOrder(t *testing.T) {
+	t.Parallel()
 	const chainCount, batchCount = 50, 100
 	options := DefaultOptions()
 	options.CacheBytes = 0

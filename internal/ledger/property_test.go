@@ -63,6 +63,7 @@ func (n *testNetwork) injectRandomFault(random *rand.Rand, allowsCorruption bool
 
 // Without corruption, the node must recover from its own store and pruned log.
 func TestFaultyNodeConvergesWithReference(t *testing.T) {
+	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), rapid.Uint64().Draw(t, "stream")))
 		options, allowsCorruption := DefaultOptions(), rapid.Bool().Draw(t, "allows corruption")

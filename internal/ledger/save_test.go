@@ -57,6 +57,7 @@ func (e *countingEngine) Write(mutations []storage.Mutation) error {
 }
 
 func TestBytesWrittenPerBlockDoNotGrowWithUndeliverableBacklog(t *testing.T) {
+	t.Parallel()
 	const recipientCount, measuredBlockCount = 900, 100
 	n := newTestNetwork(t, 1, DefaultOptions())
 	engine := &countingEngine{Engine: n.subject.engine}

@@ -14,6 +14,7 @@ import (
 
 // Without a cache, each read evicts the idle slots and reuses the slot of one.
 func TestSlotReuseBetweenExecuteAndCommitLosesNoUpdate(t *testing.T) {
+	t.Parallel()
 	reuseCount := 0
 	rapid.Check(t, func(t *rapid.T) {
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))

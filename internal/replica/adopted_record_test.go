@@ -12,6 +12,7 @@ import (
 
 // The own record is older than the sibling's, and the erased log cannot show whether the history contains it.
 func TestAdoptionOfASiblingsRecordKeepsTheCheckOfTheOwnRecord(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct{ isReplaced, isReadLate bool }{
 		"in the history": {}, "replaced": {isReplaced: true},
 		"in the history and read late": {isReadLate: true}, "replaced and read late": {isReplaced: true, isReadLate: true},

@@ -51,6 +51,7 @@ func (n *testNode) restartWithTrustRoot(root *protocol.EpochRecord) {
 }
 
 func TestRestoreAfterCommitteeChangesNeedsNoQuorum(t *testing.T) {
+	t.Parallel()
 	const earlierBatchCount = 8 // More than one response holds.
 	for name, test := range map[string]struct {
 		changeCount                             int
@@ -107,6 +108,7 @@ func TestRestoreAfterCommitteeChangesNeedsNoQuorum(t *testing.T) {
 }
 
 func TestNodesPassOnCommitteeChangesBeforeTheirTrustRoot(t *testing.T) {
+	t.Parallel()
 	for name, isWiped := range map[string]bool{"stored changes": false, "fetched changes": true} {
 		t.Run(name, func(t *testing.T) {
 			c := launchCluster(t, nil)
@@ -133,6 +135,7 @@ func TestNodesPassOnCommitteeChangesBeforeTheirTrustRoot(t *testing.T) {
 }
 
 func TestTrustRootOfAnUnfinishedCommitteeChangeNeedsNoQuorum(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct{ isSwitchCertified, isWiped bool }{
 		"restart before the switch": {},
 		"wipe before the switch":    {isWiped: true},
@@ -219,6 +222,7 @@ func TestTrustRootThatNoPeerProvesIsReported(t *testing.T) {
 }
 
 func TestNewTrustRootExpeditesTheCheckpointsOfThePreviousEpoch(t *testing.T) {
+	t.Parallel()
 	skipUnlessVersion(t, protocol.Version3) // In version 4 the latest certificate proves every message.
 	for name, hasNewRoot := range map[string]bool{"new trust root": true, "genesis": false} {
 		t.Run(name, func(t *testing.T) {

@@ -105,6 +105,7 @@ func (s batchOnlySender) Send(to protocol.PublicKey, partition protocol.Partitio
 }
 
 func TestVersion4EmptyArchiveExecutesFromGenesisWithoutALongLagOrAPivot(t *testing.T) {
+	t.Parallel()
 	for name, configure := range map[string]func(*Config){
 		"short lag": func(*Config) {},
 		"no pivot": func(config *Config) {

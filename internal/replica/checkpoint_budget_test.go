@@ -62,6 +62,7 @@ func (n *testNode) measureSettlement(duration time.Duration, afterTransfer func(
 
 // Each request goes only to the leader, so no node's own account of the peer covers all of them.
 func TestPeerThatKeepsRequestingCheckpointsCannotDoubleP99(t *testing.T) {
+	t.Parallel()
 	skipUnlessVersion(t, protocol.Version3) // In version 4 most blocks of this load are checkpoints already.
 	const chainCount, interval = 500, 10 * time.Second
 	// latePivotNotice is the message of statesync that requests checkpoints and savepoints.

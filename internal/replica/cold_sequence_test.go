@@ -47,6 +47,7 @@ func buildBatchWithColdSequence(t *testing.T, sequence protocol.Sequence) (*test
 }
 
 func TestVoterAndArchiveCheckTheSequenceOfAColdChannel(t *testing.T) {
+	t.Parallel()
 	skipUnlessVersion(t, protocol.Version3)
 	for name, test := range map[string]struct {
 		sequence protocol.Sequence

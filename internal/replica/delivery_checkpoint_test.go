@@ -10,6 +10,7 @@ import (
 )
 
 func TestPaymentOfACommitteeWithoutAuthorityDoesNotWaitForTheScheduledCheckpoint(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		changeCount int
 		epochGrace  time.Duration

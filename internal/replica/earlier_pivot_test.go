@@ -15,6 +15,7 @@ import (
 
 // The faulty member offers a certificate that is no savepoint, and then stops. A newer savepoint needs the joiner's vote.
 func TestJoinerRestoresAnEarlierPivotThanTheOneThatResetItsLog(t *testing.T) {
+	t.Parallel()
 	const kindOffer = 2
 	for _, hasOldLog := range []bool{false, true} {
 		for _, isRestarted := range []bool{false, true} {

@@ -37,6 +37,7 @@ func TestUnsolicitedResponsesDoNotPostponeFetchTimeout(t *testing.T) {
 }
 
 func TestReplayKeepsLogAfterAReadError(t *testing.T) {
+	t.Parallel()
 	for _, cause := range []syscall.Errno{syscall.EMFILE, syscall.EIO} {
 		t.Run(cause.Error(), func(t *testing.T) {
 			c := launchCluster(t, nil)

@@ -30,6 +30,7 @@ func (c *testCluster) fetchAlteredBatch(alterHeader func(*protocol.Header)) prot
 }
 
 func TestCertifiedBatchThatContradictsTheLocalHistoryStopsThePartition(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		alterHeader func(*protocol.Header)
 		expected    error

@@ -30,6 +30,7 @@ func (n *testNode) receiveForgedBatch(header protocol.Header) {
 }
 
 func TestMisledNodeReturnsToTheHistoryOfTheCurrentCommittee(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		isArchive, isPruned, hasStore bool
 		forgedCount                   int
@@ -185,6 +186,7 @@ func TestArchiveThatFollowsAForgedCommitteeCountsAsNoCopy(t *testing.T) {
 }
 
 func TestArchiveKeepsConfirmedBatchesAfterARollbackOfTheValidators(t *testing.T) {
+	t.Parallel()
 	for name, changesCommittee := range map[string]bool{"committee change": true, "same committee": false} {
 		t.Run(name, func(t *testing.T) {
 			c := launchCluster(t, func(config *Config) { config.Archive = config.Signer.PublicKey() == observerSigner.PublicKey() })
@@ -229,6 +231,7 @@ func TestArchiveKeepsConfirmedBatchesAfterARollbackOfTheValidators(t *testing.T)
 }
 
 func TestPaymentFromAfterItsCommitteeRetiredIsNotKept(t *testing.T) {
+	t.Parallel()
 	for name, hasLaterChange := range map[string]bool{"latest change": false, "earlier change": true} {
 		t.Run(name, func(t *testing.T) {
 			c := launchCluster(t, func(config *Config) { config.Archive = config.Signer.PublicKey() == observerSigner.PublicKey() })

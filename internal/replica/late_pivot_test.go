@@ -113,6 +113,7 @@ func TestStatesAfterALatePivotEqualTheArchivesAtEveryHeight(t *testing.T) {
 
 // statesync crashes a download after each event. This covers the log, the ledger and the fence as well.
 func TestStatesEqualTheArchivesAfterACrashInEachStageOfALatePivot(t *testing.T) {
+	t.Parallel()
 	for stage, isReached := range map[string]func(*testNode) bool{
 		"first manifest stored": func(n *testNode) bool { return n.Replica.engine.Progress().TotalBytes > 0 },
 		"half of the first pass": func(n *testNode) bool {

@@ -52,6 +52,7 @@ func restoreAcrossReplacement(t *testing.T, replacedCount int) (holder *testNode
 }
 
 func TestBatchBelowAGapIsServedOnlyIfAQuorumOfTheLatestCommitteeHasExtendedIt(t *testing.T) {
+	t.Parallel()
 	for replacedCount, isServed := range []bool{true, true, false} {
 		t.Run(fmt.Sprint(replacedCount, " replaced members"), func(t *testing.T) {
 			holder, paymentHeight, _ := restoreAcrossReplacement(t, replacedCount)

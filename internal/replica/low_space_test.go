@@ -15,6 +15,7 @@ import (
 )
 
 func TestStartOnAFullDiskAppendsNothingUntilSpaceIsFreed(t *testing.T) {
+	t.Parallel()
 	for _, remedy := range []string{"archive report", "larger disk"} {
 		t.Run(remedy, func(t *testing.T) {
 			archive, isLow := protocol.PublicKey{1}, true
@@ -72,6 +73,7 @@ func launchWithFullDisk(t *testing.T, archive protocol.PublicKey) *testCluster {
 }
 
 func TestWaitForArchivesOutlastsASlowStart(t *testing.T) {
+	t.Parallel()
 	for name, firstPausedIndex := range map[string]int{"paused machine": 0, "paused peers": 1} {
 		t.Run(name, func(t *testing.T) {
 			archive := protocol.PublicKey{1}
@@ -97,6 +99,7 @@ func TestWaitForArchivesOutlastsASlowStart(t *testing.T) {
 }
 
 func TestFullDiskFetchesNoBatchDuringTheSearchForAPivot(t *testing.T) {
+	t.Parallel()
 	for _, slowIndex := range []int{1, 2} { // One of them may be the source of the batches.
 		t.Run(strconv.Itoa(slowIndex), func(t *testing.T) {
 			archive := protocol.PublicKey{1}
@@ -130,6 +133,7 @@ func (h *releasingHistory) GetReleasedHeight() protocol.BatchHeight { return h.r
 func (h *releasingHistory) GetReleaseTarget() protocol.BatchHeight  { return h.targetHeight }
 
 func TestArchiveOnAFullDiskEvictsBeforeItFetches(t *testing.T) {
+	t.Parallel()
 	for _, remedy := range []string{"release", "larger disk", "no excess"} {
 		t.Run(remedy, func(t *testing.T) {
 			signer, history, isLow := protocoltest.NewSigner("archive"), &releasingHistory{}, false
@@ -184,6 +188,7 @@ func TestKnownBugFullDiskIsFilledAgainIfTheQuorumNeedsTheReplica(t *testing.T) {
 }
 
 func TestReplicaOnAFullDiskWaitsForTheOtherPartitions(t *testing.T) {
+	t.Parallel()
 	for _, role := range []string{"validator", "archive"} {
 		t.Run(role, func(t *testing.T) {
 			signer, history, isLow, isPending := protocoltest.NewSigner("archive"), &releasingHistory{}, false, true

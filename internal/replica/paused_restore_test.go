@@ -9,6 +9,7 @@ import (
 )
 
 func TestOwnPauseDoesNotLengthenTheWaitForSources(t *testing.T) {
+	t.Parallel()
 	const bitsPerSecond, byteCount = 20_000_000, 25_000_000
 	for _, pause := range []time.Duration{3 * time.Second, 15 * time.Second} {
 		t.Run(fmt.Sprint(pause), func(t *testing.T) {

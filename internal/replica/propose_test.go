@@ -9,6 +9,7 @@ import (
 )
 
 func TestOnlyASlowLeaderResigns(t *testing.T) {
+	t.Parallel()
 	const batchInterval = 20 * time.Millisecond
 	for sendDelay, expectsResignation := range map[time.Duration]bool{batchInterval: false, 4 * batchInterval: true} {
 		t.Run(sendDelay.String(), func(t *testing.T) {

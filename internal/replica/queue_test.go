@@ -96,6 +96,7 @@ func TestEpochResponsesOfOnePeerDoNotDelayOtherTasks(t *testing.T) {
 }
 
 func TestRequestsOfOnePeerDoNotDelayOtherTasks(t *testing.T) {
+	t.Parallel()
 	const floodCount = 5000
 	for name, test := range map[string]struct {
 		lane         peer.Lane

@@ -15,6 +15,7 @@ import (
 
 // The leader and one follower accept any signature, and another is paused. So the vote of the repaired node decides.
 func TestChainThatIsRepairedBeforeTheVoteNeedsValidSignatures(t *testing.T) {
+	t.Parallel()
 	skipUnlessVersion(t, protocol.Version3) // See TestVersion4ExecutesAChainThatIsRepairedBeforeTheVote.
 	for name, isForged := range map[string]bool{"valid": false, "forged": true} {
 		t.Run(name, func(t *testing.T) {

@@ -107,6 +107,7 @@ func TestArchiveWhoseLogEndsInARetiredEpochCountsAsNoCopy(t *testing.T) {
 }
 
 func TestQuorumOfOneKeepsTwoCopiesUnlessASingleCopyIsAllowed(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		archives        []protocol.PublicKey
 		allowSingleCopy bool

@@ -162,6 +162,7 @@ func runOnSlowLinks(t *testing.T, test func(t *testing.T, bitsPerSecond int, rou
 }
 
 func TestSnapshotsCrossASlowLinkAtItsRate(t *testing.T) {
+	t.Parallel()
 	for _, chainCount := range []int{testChainCount, 1000} {
 		t.Run(fmt.Sprintf("%d chains", chainCount), func(t *testing.T) {
 			runOnSlowLinks(t, func(t *testing.T, bitsPerSecond int, roundTrip time.Duration, byteCount int) {
@@ -174,6 +175,7 @@ func TestSnapshotsCrossASlowLinkAtItsRate(t *testing.T) {
 }
 
 func TestBatchesCrossASlowLinkAtItsRate(t *testing.T) {
+	t.Parallel()
 	skipUnlessVersion(t, protocol.Version4) // It is slow, and every version fetches batches with the same code.
 	for _, batchBytes := range []int{64 << 10, 4 << 20} {
 		t.Run(fmt.Sprintf("batches of %d KiB", batchBytes>>10), func(t *testing.T) {
@@ -192,6 +194,7 @@ func TestBatchesCrossASlowLinkAtItsRate(t *testing.T) {
 
 // The load takes half of the link, so the snapshots may take 1.5 times as long as the other half needs for them.
 func TestSnapshotsCrossASlowLinkAtItsSpareRateUnderLoad(t *testing.T) {
+	t.Parallel()
 	runOnSlowLinks(t, func(t *testing.T, bitsPerSecond int, roundTrip time.Duration, byteCount int) {
 		// overheadBytes is the framing of one operation, and its share of the headers and votes.
 		const writeInterval, overheadBytes = 10 * time.Millisecond, 600

@@ -51,6 +51,7 @@ func (n *testNode) eraseLogAndStore() {
 }
 
 func TestStoppedChainPinsTheLogOnlyWithoutAQuorum(t *testing.T) {
+	t.Parallel()
 	for name, stoppedCount := range map[string]int{"one validator": 1, "two validators": 2, "all validators": 4} {
 		t.Run(name, func(t *testing.T) {
 			var archives []protocol.PublicKey
@@ -76,6 +77,7 @@ func TestStoppedChainPinsTheLogOnlyWithoutAQuorum(t *testing.T) {
 func (n *testNode) countLoggedBatches() uint64 { return n.ListReadableRanges().CountBatches() }
 
 func TestLogKeepsOnlyTheBatchesThatChangeAStoppedChain(t *testing.T) {
+	t.Parallel()
 	for name, stoppedCount := range map[string]int{"one validator": 1, "all validators": 4} {
 		t.Run(name, func(t *testing.T) {
 			c := launchCluster(t, func(config *Config) { config.PruneWithoutArchive = true })
@@ -145,6 +147,7 @@ func TestKnownBugBusyStoppedChainPinsTheLogUntilARestart(t *testing.T) {
 }
 
 func TestSurvivorOfMassWipeRebuildsItsStoppedChain(t *testing.T) {
+	t.Parallel()
 	for name, prunes := range map[string]bool{"complete log": false, "pruning without an archive": true} {
 		t.Run(name, func(t *testing.T) {
 			c := launchCluster(t, func(config *Config) { config.PruneWithoutArchive = prunes })

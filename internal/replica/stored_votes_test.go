@@ -136,6 +136,7 @@ func TestVersion4JoinerServesNoTailBatchBeforeItHasVerifiedItsVotes(t *testing.T
 }
 
 func TestVersion4RestartAdoptsNoCertificateWithForgedVotes(t *testing.T) {
+	t.Parallel()
 	for _, distance := range []protocol.BatchHeight{0, 1} {
 		t.Run(fmt.Sprintf("distanceFromTip=%d", distance), func(t *testing.T) {
 			c := launchCluster(t, func(config *Config) { config.IsRejoining = func() bool { return true } })

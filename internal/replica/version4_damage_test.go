@@ -48,6 +48,7 @@ func launchWithRecord(t *testing.T, configure func(*Config), options ...genesisO
 }
 
 func TestVersion4FetchesAChainWithDamagedRecords(t *testing.T) {
+	t.Parallel()
 	for name, findDamage := range map[string]func(*testNode){
 		"read": func(n *testNode) {
 			_, _, err := n.readChain(1).ReadRecord([]byte("name"))
@@ -146,6 +147,7 @@ func TestVersion4RestoreKeepsANewChainThatNoPeerServes(t *testing.T) {
 
 // The leader and one follower accept any signature, and another is paused. So the vote of the repaired node decides.
 func TestVersion4ExecutesAChainThatIsRepairedBeforeTheVote(t *testing.T) {
+	t.Parallel()
 	for name, isForged := range map[string]bool{"valid": false, "forged": true} {
 		t.Run(name, func(t *testing.T) {
 			const payer protocol.ChainID = 1

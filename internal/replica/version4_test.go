@@ -265,6 +265,7 @@ func TestVersion4RefusesControlsWithoutAControllerAndCongestedRecipients(t *test
 
 // One node at a time has a fault, so every operation must execute.
 func TestVersion4KeepsEveryChainThroughRandomFaults(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			c := launchCluster(t, func(config *Config) { config.PruneWithoutArchive = true }, withLeaderTerm(time.Second))

@@ -162,6 +162,7 @@ func TestKeyReturnsTheFirstPaymentUntilItExpiresOnAnIdleChain(t *testing.T) {
 
 // A capture has 30 times fewer bytes than the legs that it adds to its block.
 func TestCapturesOfTheLargestHoldsFitTheirBatches(t *testing.T) {
+	t.Parallel()
 	const chainCount, holdsPerChain = 300, 13
 	n := newTestNetwork(t, networkOptions{partitionCount: 1, nodeCount: 1, chainCount: chainCount})
 	var holds []*protocol.Operation

@@ -382,6 +382,7 @@ func TestRelaysOwnPaymentIsNotOvertaken(t *testing.T) {
 }
 
 func TestStoppedSubscriberBoundsItsInboxAndBlocksOnlyItsRelay(t *testing.T) {
+	t.Parallel()
 	const subscriber, payer, bystander, legsPerRound = 2, 3, 4, 2000
 	n := newTestNetwork(t, networkOptions{partitionCount: 3, nodeCount: 1, chainCount: 20, relayCount: 1})
 	n.subscribeToRelay(subscriber)
@@ -443,6 +444,7 @@ func TestPayrollThroughARelayDoesNotDelayItsOtherPayers(t *testing.T) {
 }
 
 func TestSavedStateDoesNotGrowWithHistory(t *testing.T) {
+	t.Parallel()
 	const chainCount = 100
 	n := newTestNetwork(t, networkOptions{partitionCount: 2, nodeCount: 1, chainCount: chainCount})
 	payNewPairs := func(firstDistance, endDistance protocol.ChainID) (savedBytes int) {
