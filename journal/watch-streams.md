@@ -68,6 +68,9 @@ A consumer must read 32 KiB in 10 s, but a node cut off one that read 64 KiB/s. 
 | `TCP_NOTSENT_LOWAT` of 32 KiB | 16 KiB/s, but not 8. The consumer's own kernel reopens its window only after about 100 KB. |
 | Also 60 s for each write of a watch stream | 3.2 KiB/s, the documented minimum, for 100 s |
 
+I first gave every watch stream the 60 s. Unread streams of HTTP/2 then held the budget for responses six times as long, and `TestStreamsThatAreNeverReadAreEnded` timed out.
+Their flow control shows each read, so they keep the 10 s. An unread stream of HTTP/1.1 does hold its client's share for 60 s.
+
 ## Not done
 
 - Single-chain streams that lag by more than the cache holds read batches by themselves again. `WatchChains` does not depend on the cache.

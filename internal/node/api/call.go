@@ -65,6 +65,13 @@ func (c *call) abort(cause error) {
 	}
 }
 
+// allowSlowConsumer applies watchWriteTimeout to a call of HTTP/1. The flow control of HTTP/2 shows each read of the client.
+func (c *call) allowSlowConsumer() {
+	if c.isHTTP1 {
+		c.writer.timeout = watchWriteTimeout
+	}
+}
+
 func (c *call) setReadDeadline(deadline time.Time) {
 	c.setDeadline((*http.ResponseController).SetReadDeadline, deadline)
 }

@@ -65,7 +65,7 @@ const (
 	// writeTimeout is how long a client may take to read writeChunkBytes of a response. Several responses may share a slow link.
 	writeTimeout    = 10 * time.Second
 	writeChunkBytes = 32 << 10
-	// watchWriteTimeout replaces it for a watch stream. A consumer's kernel accepts more only once it has read most of its buffer of 128 KiB.
+	// watchWriteTimeout replaces it for a watch stream of HTTP/1. A consumer's kernel accepts more only once it has read most of its buffer of 128 KiB.
 	watchWriteTimeout = 6 * writeTimeout
 	// budgetTimeout is how long a message waits for memory. streamBudgetTimeout applies
 	// on a SubmitStream, whose client would have to repeat everything unanswered.

@@ -17,7 +17,7 @@ import (
 
 // WatchChain implements cairnv1.CairnServiceHandler.
 func (s *Server) WatchChain(ctx context.Context, request *cairnv1.WatchChainRequest, stream *connect.ServerStream[cairnv1.WatchChainResponse]) error {
-	getCall(ctx).writer.timeout = watchWriteTimeout
+	getCall(ctx).allowSlowConsumer()
 	id, to := protocol.ChainID(request.Chain), s.locateChain(request.Chain, takeRouting(&request.Routing))
 	cursor, err := newStreamCursor(apiconv.NewChainScope(s.network.ID, id), &request.AfterBatchHeight, &request.ResumeToken)
 	if err == nil {
@@ -66,7 +66,7 @@ func (s *Server) WatchChain(ctx context.Context, request *cairnv1.WatchChainRequ
 
 // WatchChains implements cairnv1.CairnServiceHandler.
 func (s *Server) WatchChains(ctx context.Context, request *cairnv1.WatchChainsRequest, stream *connect.ServerStream[cairnv1.WatchChainsResponse]) error {
-	getCall(ctx).writer.timeout = watchWriteTimeout
+	getCall(ctx).allowSlowConsumer()
 	to, err := s.locatePartition(request.Partition, takeRouting(&request.Routing))
 	if err != nil {
 		return err
