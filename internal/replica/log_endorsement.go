@@ -33,8 +33,10 @@ func (r *Replica) findEndorsedHeight(last *protocol.Header) protocol.BatchHeight
 	if isCached {
 		return height
 	}
+	searched := protocol.NewBatchRanges(last.Height-min(last.Height-1, maxEndorsementBatches), last.Height)
+	mayBeRefilled := len(r.refiller.storedVotes.untrusted.Load().Intersect(searched)) > 0
 	height, err := r.searchEndorsedHeight(cache.committee, last)
-	if !storage.IsTransient(err) {
+	if err == nil || !storage.IsTransient(err) && !mayBeRefilled {
 		cache.heights[lastHash] = height
 	}
 	return height

@@ -173,3 +173,21 @@ func TestRejoinPostponesTheCheckOfStoredVotesForALimitedTime(t *testing.T) {
 	require.False(t, c.RunUntil(maxVoteCheckDelay-time.Second, isCopy))
 	c.waitUntil("checked batch", isCopy)
 }
+
+func TestRefillOfForgedVotesRestoresTheEndorsementOfEarlierBatches(t *testing.T) {
+	c := launchCluster(t, nil)
+	n := c.nodes[0]
+	for range 5 {
+		require.NoError(t, n.submitOperation(c.newTransfer(0, 1, 0)).Err)
+	}
+	const forgedHeight = 2
+	header, err := n.config.Log.ReadHeader(forgedHeight)
+	require.NoError(t, err)
+	n.loop.Stop()
+	n.storeForgedVotes(forgedHeight)
+	n.restartProcess()
+	require.Zero(t, n.findEndorsedHeight(header))
+
+	c.waitUntil("refilled batch", func() bool { return n.Status().IntactRanges.Contains(forgedHeight) })
+	require.EqualValues(t, forgedHeight-1, n.findEndorsedHeight(header))
+}

@@ -161,6 +161,9 @@ func (l *Loader) AddPiece(index int, segments [][]byte) error {
 func (l *Loader) Finish() (*Log, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if l.isBuilding {
+		return nil, errors.New("outcome log is still being indexed: Finish has overlapped AddPiece")
+	}
 	if l.takenCount < len(l.pieces) {
 		missing := l.pieces[l.takenCount]
 		return nil, fmt.Errorf("outcome log lacks segments %d to %d", missing.Start, missing.End-1)
