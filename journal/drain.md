@@ -19,7 +19,7 @@ Certificates go only to a validator's own replica. A broadcast would have cost e
 The overlap is strict, since a batch can have its parent's timestamp.
 
 A leader may repeat an ack, which makes a chain uncovered again. With a third of the members faulty, all of 6 leaders are correct in 9% of the terms (estimated), so the intervals would rarely
-have overlapped. A drained batch's child can now have no ack. A faulty leader can still withhold checkpoints for its term, which a longer timeout outlasts.
+have overlapped. A drained batch's child can now have no ack, nor, after a review, a replayed committee change. A faulty leader can still withhold checkpoints for its term, which a longer timeout outlasts.
 
 ## What the previous release does
 
@@ -35,6 +35,7 @@ A replica waits for the savepoint, and opens its ledger again by the path of eve
 - **One state sync service.** I had planned one for each engine. But a wiped node cannot know the version of the pivot before it searches, and two wiped members of four
   need the last savepoint of version 3 from peers that have already converted. The service already served that format, so it now chooses the download by the pivot's header.
 - **A savepoint without a chain.** Restoring from peers is not enough: every member can fail the same save. Version 3 opens such a savepoint, repairs the chain from the log, and saves that height again.
+  A validator at first restored only once a quorum had converted. A review showed that one chain, stopped on f + 1 members, then halted its partition. It now restores once f + 1 report the chain running.
 - **The event loop.** The first version converted on it, for about 2 s (measured), and `/livez` fails after 10 s. The conversion now runs beside it. That changes no pause.
 
 ## Faults

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/engine"
@@ -47,11 +48,25 @@ func (c *conversion) pollSavepoint() {
 	}
 }
 
-// shouldRejoin holds only once a quorum has converted, so that the peers have every chain.
+// shouldRejoin holds only if peers have every chain that this node lacks. Otherwise its own log may be the only way to repair one.
 func (c *conversion) shouldRejoin() bool {
 	r := c.replica
-	return !r.config.Archive && len(r.unavailableChains) > 0 && r.config.Loop.Now().Sub(c.startTime) >= conversionRepairTimeout &&
-		r.machine.HighestCertificate().Header.Height >= c.ledger.NextHeight()
+	if r.config.Archive || len(r.unavailableChains) == 0 || r.config.Loop.Now().Sub(c.startTime) < conversionRepairTimeout {
+		return false
+	}
+	lacksHolder := func(chain engine.UnavailableChain) bool { return !r.machine.IsChainRunningOnCorrectMember(chain.Chain) }
+	hasQuorumConverted := r.machine.HighestCertificate().Header.Height >= c.ledger.NextHeight()
+	return hasQuorumConverted || !slices.ContainsFunc(r.unavailableChains, lacksHolder)
+}
+
+// checkConversion returns an error while the conversion waits for a chain that only a restart can repair.
+func (r *Replica) checkConversion() error {
+	index := slices.IndexFunc(r.unavailableChains, func(chain engine.UnavailableChain) bool { return chain.State == engine.StateStopped })
+	if index < 0 || r.findUnconvertedLedger() == nil {
+		return nil
+	}
+	return fmt.Errorf("partition %d cannot convert to protocol version 4 while chain %d is stopped: check the disk, and restart this node",
+		r.config.Partition, r.unavailableChains[index].Chain)
 }
 
 // convertSavepoint takes seconds, in which the replica still answers reads and admits operations.

@@ -145,10 +145,17 @@ func TestVotersRejectABatchThatBreaksTheRulesOfADrain(t *testing.T) {
 	n := c.nodes[0]
 	c.waitUntil("idle ledger", func() bool { return !n.gate.IsClosed() })
 	draining := n.config.Verifier.LatestEpoch()
-	c.committee.Record = *draining
-	upgrade := c.committee.CertifyChange(&protocol.CommitteeChange{Record: *draining.DeriveUpgrade()}, protocol.ResultApplied)
+	committee := *c.committee
+	committee.Record = *draining
+	upgrade := committee.CertifyChange(&protocol.CommitteeChange{Record: *draining.DeriveUpgrade()}, protocol.ResultApplied)
 	transfer := c.newTransfer(2, 3, 0)
 	payment := []engine.Request{{Operation: transfer, Digest: transfer.ComputeDigest(c.committee.Network.ID), Key: ownerSigner.PublicKey()}}
+
+	replayed := &protocol.Operation{
+		Chain: protocol.AdminChain, ID: transfer.ID, Kind: protocol.OperationChangeCommittee,
+		Change: n.config.Verifier.FindEpochChange(0).Block.FindCommitteeChange(),
+	}
+	replay := []engine.Request{{Operation: replayed, Digest: replayed.ComputeDigest(c.committee.Network.ID)}}
 
 	// A leader that ignores the drain builds with the record that it would have without one.
 	ignored := *draining
@@ -157,7 +164,8 @@ func TestVotersRejectABatchThatBreaksTheRulesOfADrain(t *testing.T) {
 		input       engine.BuildInput
 		alterHeader func(*protocol.Header)
 	}{
-		"":                                     {input: engine.BuildInput{Epoch: draining, Operations: payment, EpochChange: upgrade}},
+		"":                                     {input: engine.BuildInput{Epoch: draining, Operations: slices.Concat(payment, replay), EpochChange: upgrade}},
+		"change_committee operation":           {input: engine.BuildInput{Epoch: &ignored, Operations: replay}},
 		"transfer operation of chain 2":        {input: engine.BuildInput{Epoch: &ignored, Operations: payment}},
 		"conversion flag is false":             {input: engine.BuildInput{Epoch: &ignored, EpochChange: upgrade}},
 		"conversion flag is true":              {engine.BuildInput{Epoch: draining}, func(h *protocol.Header) { h.Converts = true }},
@@ -230,6 +238,23 @@ func TestNodeWithAStoppedChainRejoinsInsteadOfConverting(t *testing.T) {
 	n.requireBalances(1001, 1000, 998, 1001)
 }
 
+func TestChainWithoutAQuorumAtTheConversionStopsNoOtherChain(t *testing.T) {
+	c := launchVersion3Cluster(t)
+	require.NoError(t, c.nodes[0].submitOperation(c.newTransfer(0, 1, 0)).Err)
+	for _, n := range c.nodes[:2] {
+		n.faults.Set(fault.Settings{FailWrites: fault.Rule{Probability: 1, Chain: new(protocol.ChainID(1))}})
+	}
+	c.startDrain(30)
+	c.waitForVersion4(c.nodes...)
+
+	require.NoError(t, c.nodes[3].submitOperation(c.newTransfer(2, 3, 0)).Err)
+	for _, n := range c.nodes[:2] {
+		require.False(t, n.ledger.IsRunning(1))
+		require.NoError(t, n.Status().Err)
+	}
+	c.nodes[3].requireBalances(999, 1001, 999, 1001)
+}
+
 func TestNodesThatAllFailToSaveAChainConvertAfterTheirRestart(t *testing.T) {
 	c := launchVersion3Cluster(t)
 	require.NoError(t, c.nodes[0].submitOperation(c.newTransfer(0, 1, 0)).Err)
@@ -243,6 +268,7 @@ func TestNodesThatAllFailToSaveAChainConvertAfterTheirRestart(t *testing.T) {
 		savepoints := versions.ListSavepoints(n.config.Store)
 		require.True(t, savepoints[len(savepoints)-1].Header.Converts)
 		require.Len(t, savepoints[len(savepoints)-1].Unsaved, 1)
+		require.ErrorContains(t, n.Status().Err, "cannot convert to protocol version 4 while chain 1 is stopped")
 		n.restartProcess()
 	}
 	c.waitForVersion4(c.nodes...)

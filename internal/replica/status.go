@@ -127,7 +127,7 @@ func (r *Replica) publishStatus() {
 		status.Err = fmt.Errorf("partition %d is halted: batch %d is certified, but no reachable peer has it", r.config.Partition, r.log.NextHeight())
 	}
 	if status.Err == nil {
-		status.Err = r.checkTrustRootProven()
+		status.Err = cmp.Or(r.checkTrustRootProven(), r.checkConversion())
 	}
 	r.recovery.describeSuspension(status)
 	r.recordProgress(status, r.status.Load())

@@ -29,9 +29,7 @@ func (x *Executor) buildBatch(input ledger.Input, header *protocol.Header) (*led
 	if !input.Epoch.IsDraining() {
 		return x.Ledger.Build(input)
 	}
-	input.Operations = slices.DeleteFunc(slices.Clone(input.Operations), func(request engine.Request) bool {
-		return request.Operation.Kind != protocol.OperationChangeCommittee
-	})
+	input.Operations = selectCommitteeChange(&input)
 	// Payments wait for these checkpoints, so all of them are due.
 	input.Checkpoints = x.AppendOldestUncovered(input.Checkpoints, x.engine.config.Options.Ledger.MaxBatchCheckpoints, math.MaxInt64)
 	built, err := x.Ledger.Build(input)
@@ -40,10 +38,22 @@ func (x *Executor) buildBatch(input ledger.Input, header *protocol.Header) (*led
 	}
 	header.Converts = isConversion(input.Epoch, input.EpochChange)
 	if err == nil && header.Converts && header.DrainedSince == 0 {
-		input.EpochChange = nil
+		input.EpochChange, input.Operations = nil, nil
 		return x.buildBatch(input, header)
 	}
 	return built, err
+}
+
+// selectCommitteeChange returns the operation of input that ends its epoch, if that is still undecided. Any other would be declined.
+func selectCommitteeChange(input *ledger.Input) []engine.Request {
+	index := slices.IndexFunc(input.Operations, func(request engine.Request) bool {
+		change := request.Operation.Change
+		return change != nil && change.Record.Epoch == input.Epoch.Epoch+1
+	})
+	if index < 0 || input.EpochChange != nil {
+		return nil
+	}
+	return input.Operations[index : index+1]
 }
 
 // checkDrain compares header with executed, which is its batch.
@@ -75,10 +85,11 @@ func (x *Executor) checkDrain(header *protocol.Header, executed *execution) erro
 	return nil
 }
 
+// checkOnlyCommitteeChanges also refuses a declined change, whose block would end a drained interval like a repeated ack.
 func checkOnlyCommitteeChanges(content *body) error {
-	for operation := range content.IterateOperations {
-		if operation.Kind != protocol.OperationChangeCommittee {
-			return fmt.Errorf("it has a %s operation of chain %d in a draining epoch", operation.Kind, operation.Chain)
+	for operation, result := range content.IterateOperations {
+		if operation.Kind != protocol.OperationChangeCommittee || result != protocol.ResultApplied {
+			return fmt.Errorf("it has a %s operation of chain %d with the result %s in a draining epoch", operation.Kind, operation.Chain, result)
 		}
 	}
 	return nil

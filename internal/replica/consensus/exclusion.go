@@ -84,10 +84,20 @@ func (r *reportSet) isChainBlocked(chain protocol.ChainID, isVoting func(protoco
 // IsChainRunningOnQuorum reports whether a quorum of voting members have current reports that show chain
 // running. It is stronger than the negation of IsChainBlocked, which assumes that a silent member runs it.
 func (m *Machine) IsChainRunningOnQuorum(chain protocol.ChainID) bool {
-	runningCount := m.countMembers(func(member protocol.MemberIndex) bool {
+	runningCount := m.countRunningMembers(chain)
+	return runningCount > 0 && runningCount >= m.committee.record.Quorum()
+}
+
+// IsChainRunningOnCorrectMember is IsChainRunningOnQuorum for f+1 members.
+func (m *Machine) IsChainRunningOnCorrectMember(chain protocol.ChainID) bool {
+	runningCount := m.countRunningMembers(chain)
+	return runningCount > 0 && runningCount > m.committee.record.FaultLimit()
+}
+
+func (m *Machine) countRunningMembers(chain protocol.ChainID) int {
+	return m.countMembers(func(member protocol.MemberIndex) bool {
 		return m.activity.isVoting(member) && m.reports.members[member].showsChainRunning(chain)
 	})
-	return runningCount > 0 && runningCount >= m.committee.record.Quorum()
 }
 
 // showsChainRunning is false for a missing or expired report, and beyond the end of a list that may be truncated.
