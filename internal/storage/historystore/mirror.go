@@ -40,6 +40,8 @@ type mirror struct {
 	// confirmed holds the batches that were read back and verified, and lost those that were found
 	// in no valid object. suspect holds those that a reader failed to read. They await a scrub.
 	confirmed, lost, suspect protocol.BatchRanges
+	// skipped holds the gaps of the log that the uploads have passed. They count as stored only once they are confirmed.
+	skipped protocol.BatchRanges
 	// unlisted holds the confirmed batches that count as no copy, because a listing has failed since.
 	unlisted protocol.BatchRanges
 	damaged  map[protocol.BatchRange]error
@@ -59,7 +61,9 @@ func (m *mirror) listConfirmedRanges() (confirmed protocol.BatchRanges) {
 
 func (m *mirror) listStoredRanges() (stored protocol.BatchRanges) {
 	first, _ := m.config.Log.Bounds()
-	m.updateState(func() { stored = protocol.NewBatchRanges(1, max(m.uploadedHeight, first-1)).Subtract(m.lost) })
+	m.updateState(func() {
+		stored = protocol.NewBatchRanges(1, max(m.uploadedHeight, first-1)).Subtract(m.lost).Subtract(m.skipped)
+	})
 	return stored
 }
 
@@ -71,7 +75,7 @@ func (m *mirror) getUploadedHeight() (height protocol.BatchHeight) {
 func (m *mirror) markConfirmed(heights protocol.BatchRange) {
 	m.updateState(func() {
 		m.confirmed, m.lost = m.confirmed.Union(protocol.BatchRanges{heights}), m.lost.Subtract(protocol.BatchRanges{heights})
-		m.unlisted = m.unlisted.Subtract(protocol.BatchRanges{heights})
+		m.unlisted, m.skipped = m.unlisted.Subtract(protocol.BatchRanges{heights}), m.skipped.Subtract(protocol.BatchRanges{heights})
 		delete(m.damaged, heights)
 	})
 }

@@ -138,8 +138,10 @@ func (m *mirror) fillSegment(builder *segmentBuilder) error {
 	case len(builder.batches) > 0:
 		builder.isSealed = true
 	default:
+		gap := protocol.BatchRange{First: next, Last: ahead[0].First - 1}
+		m.updateState(func() { m.skipped = m.skipped.Union(protocol.BatchRanges{gap}) })
 		m.restartSegment(builder, ahead[0].First)
-		m.markSuspect(protocol.BatchRange{First: next, Last: ahead[0].First - 1})
+		m.markSuspect(gap)
 	}
 	return nil
 }

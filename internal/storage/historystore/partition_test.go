@@ -47,6 +47,22 @@ func TestLongLogMigratesAcrossGroups(t *testing.T) {
 	require.ErrorContains(t, p.Err(), "no segment holds batches 1-9980")
 }
 
+func TestGapOfARestoreIsNotStoredUntilItIsConfirmed(t *testing.T) {
+	t.Parallel()
+	h, address := newTestHistory(t, 0, 11), "file://"+t.TempDir()
+	log := h.createLog(1)
+	p := h.startPartition(log, 0, address)
+	h.waitUntilConfirmed(p)
+	h.addBatches(20)
+	require.NoError(t, log.Reset(21))
+	h.extendLog(log)
+	h.waitUntil(func() bool { return p.ListStoredRanges().Contains(21) })
+	require.False(t, p.ListStoredRanges().Contains(15))
+
+	h.uploadAll(address) // Another archive has the batches.
+	h.waitUntil(func() bool { return p.ListStoredRanges().Contains(15) })
+}
+
 func TestFailedUploadCountsAsNoCopy(t *testing.T) {
 	t.Parallel()
 	server, h := s3server.Start(t), newTestHistory(t, 0, 6)
