@@ -17,7 +17,7 @@ took longer on the model's slow hosts. So the leader and the forwarder both sent
 | Leaders of other partitions forward last (my first guess) | 79, 81, 78 | 800, 800, 801 |
 | **Wait twice the median delay of recent copies, up to 250 ms** | 15, 15, 13 | 951, 893, 931 |
 
-The median moves by an eighth per copy, so a minority of forwarders cannot raise it. A first version also counted a copy that never came. `TestFaultyForwardersCauseNoTimeout` then failed,
+The median moves by an eighth per copy, so a minority of forwarders cannot raise it. A faulty leader can, to 250 ms and for about 20 batches after its term. A first version also counted a copy that never came. `TestFaultyForwardersCauseNoTimeout` then failed,
 because forwarders that drop everything lengthened every later wait.
 
 ## Result

@@ -55,6 +55,9 @@ per operation. So only the steps that shrank far more than that show a gain: at 
 
 In the pause, the worst second's p99 was 1,395 ms in the first two seconds, and 294 ms after them.
 
+**More batches have a cost.** At 30,000/s, 114 instead of 187 operations share one certificate of 2.1 KB, which adds 7 bytes of history per payment (calculated), and more at lower rates.
+The nodes also make two thirds more log writes. Where history size matters more than latency, set `replica.batch_interval`.
+
 **The low priority was removed.** I expected votes and executions to wait less for a core, but no step of the median batch got shorter. One slow leader explains as much as the difference at the p99.
 On one machine, with 7 validators of 4 cores at 66,000/s, it only lengthened the wait for signatures, from 3.3, 5.2 and 4.8 ms to 7.6, 6.9 and 7.9. It could also starve those checks on a shared host.
 
@@ -91,3 +94,4 @@ That is 29% less, and **the goal of 40% is still missed**. Signatures are 46% of
 | Commit during the certificate's write | 1 to 2.5 ms. Reads, saves and deliveries would each have to wait for that write (P5). |
 | [Proposals of inputs only](input-only-proposals.md) | Half of the bytes, or about 4 ms at 80,000/s. It needs a second way to obtain a body. |
 | Entry nodes forward once per batch | A leader gets about 160 such messages per batch, beside 195 for the vote. Holding them without missing a batch saves only a fifth. |
+| Small machines: start the leader's certificate write before its sends | On 480 VMs of one core (**measured** at 1977cb38, one run), the p50 / p99 at 30,000/s was 243 / 509 ms with voters 62% idle. The leader's core is the limit: the interval took 21 of a batch's 85 ms, and the certificate's write 11. Writing first would delay the certificate for every voter, and was not tried. |

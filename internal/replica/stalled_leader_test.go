@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -87,4 +88,25 @@ func TestStallOfEveryDiskEndsNoRound(t *testing.T) {
 		require.Zero(t, n.machine.HighestCertificate().Round)
 		require.NotContains(t, n.machine.Status().TimeoutReason, "has not applied")
 	}
+}
+
+func TestDisksThatAreAllSlowAndUnevenEndFewRounds(t *testing.T) {
+	const batchCount, maxDelay = 60, 1200 * time.Millisecond
+	c, random := launchClusterWithOneTerm(t), rand.New(rand.NewPCG(1, 1))
+	for _, n := range c.nodes {
+		delays := make([]time.Duration, 2*batchCount)
+		for index := range delays {
+			delays[index] = time.Duration(random.Int64N(int64(maxDelay)))
+		}
+		n.delayCertificateWrites(delays...)
+	}
+	observer := c.nodes[0].machine
+	roundChangeCount := observer.Status().Counters.RoundChanges
+
+	for range batchCount {
+		height := observer.HighestCertificate().Header.Height
+		c.waitUntil("a batch", func() bool { return observer.HighestCertificate().Header.Height > height })
+	}
+
+	require.LessOrEqual(t, observer.Status().Counters.RoundChanges-roundChangeCount, uint64(batchCount/20))
 }

@@ -20,4 +20,6 @@
   | **Stall notice, and voters wait 500 ms** | 0.6 s | A round change |
 
   With 250 ms, a test whose leader has random delays of up to 200 ms per write lost that leader. A noisy disk would do the same, and each round change suspends split checks for 3 s.
-- **Tests.** `TestLeaderWithAStalledCertificateWriteLosesItsTermAfterTheShortestRoundTimeout` and `TestStallOfEveryDiskEndsNoRound`.
+- **A review found** that disks which are all slow, but unevenly, then ended up to 78% of the first rounds. A voter now also waits three times its own slowest recent write and apply.
+  With random writes of up to 1.2 s for two minutes, three seeds had 5, 4 and 5 round changes without notices, 36, 15 and 21 with the first version, and 6, 4 and 4 now (measured in virtual time).
+- **Tests.** `TestDisksThatAreAllSlowAndUnevenEndFewRounds`, `TestLeaderWithAStalledCertificateWriteLosesItsTermAfterTheShortestRoundTimeout` and `TestStallOfEveryDiskEndsNoRound`.

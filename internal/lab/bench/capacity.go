@@ -45,6 +45,8 @@ func (o *CapacityOptions) Validate(firstRate float64) error {
 	switch {
 	case o.Duration <= 0 || o.ProbeDuration <= 0:
 		return fmt.Errorf("duration is %s and probe duration is %s, expected both to be positive", o.Duration, o.ProbeDuration)
+	case o.PausedValidatorCount > 0 && min(o.Duration, o.ProbeDuration) < minPausedTrialDuration:
+		return fmt.Errorf("duration is %s and probe duration is %s, expected at least %s with paused validators", o.Duration, o.ProbeDuration, minPausedTrialDuration)
 	case o.MaxRate != 0 && o.MaxRate < firstRate:
 		return fmt.Errorf("maximum rate is %g, expected at least the first rate %g", o.MaxRate, firstRate)
 	case !(o.MinRate >= 0 && o.MinRate <= firstRate):
@@ -67,7 +69,7 @@ type Trial struct {
 	Rate float64 `json:"rate"`
 	// Violation says why the rate was not held. It is empty if it was.
 	Violation string `json:"violation,omitempty"`
-	// ValidatorCPU is the mean CPU time of one validator per payment, on a local network.
+	// ValidatorCPU is the mean CPU time of one validator per payment, on a local network. It is 0 with a pause.
 	ValidatorCPU float64           `json:"validator_cpu_us_per_payment,omitempty"`
 	Pause        *Pause            `json:"pause,omitempty"`
 	Load         *loadgen.Report   `json:"load"`
@@ -174,7 +176,9 @@ func (s *Session) runTrial(ctx context.Context, rate float64, duration time.Dura
 	if trial.Load.Credited == 0 {
 		return trial, cmp.Or(ctx.Err(), fmt.Errorf("no payment settled at %.0f payments/s: %w", rate, violation))
 	}
-	trial.ValidatorCPU = cpuSeconds * 1e6 / float64(trial.Load.Credited)
+	if trial.Pause == nil {
+		trial.ValidatorCPU = cpuSeconds * 1e6 / float64(trial.Load.Credited)
+	}
 	return trial, cmp.Or(ctx.Err(), err)
 }
 

@@ -14,6 +14,9 @@ import (
 // pauseRecoverySeconds is the time that the network has to adapt to paused validators.
 const pauseRecoverySeconds = 2
 
+// minPausedTrialDuration leaves one second of the pause after that.
+const minPausedTrialDuration = 3 * (pauseRecoverySeconds + 1) * time.Second
+
 // Pause describes the seconds of a trial from StartSecond to EndSecond, in which validators were paused.
 type Pause struct {
 	StartSecond int `json:"start_second"`

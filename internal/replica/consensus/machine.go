@@ -38,6 +38,7 @@ type Machine struct {
 	reports    reportSet
 	leadership leadership
 	buffer     messageBuffer
+	stall      stallTracker
 
 	round   roundState
 	ready   bool
@@ -146,6 +147,9 @@ func (m *Machine) Advance(now time.Time, certificate *protocol.Certificate) {
 	}
 	m.now = now
 	tip := hashCertificate(certificate)
+	if m.ready && tip.hash == m.highest.hash {
+		m.stall.recordApply(min(now.Sub(m.highestTime), m.timer.timeout))
+	}
 	if m.hasConflict(tip) {
 		m.haltOnConflict(tip, m.key)
 	}

@@ -29,7 +29,8 @@ type proposalTree struct {
 	leaf    leafState
 	// forwardedHeight is the last height at which the node forwarded a proposal.
 	forwardedHeight protocol.BatchHeight
-	// typicalCopyDelay follows the median time from a notice to its copy, which a minority of forwarders cannot raise.
+	// typicalCopyDelay follows the median time from a notice to its copy. A faulty leader can raise it to its
+	// limit, for about 20 batches after its term, which costs time only beside a silent forwarder.
 	typicalCopyDelay time.Duration
 }
 

@@ -52,3 +52,9 @@ func TestFailoverAllowsOneBurst(t *testing.T) {
 	policy.RecordFailover()
 	require.Equal(t, burstBatches, countProposals())
 }
+
+func TestIntervalOfFortyMembersFollowsTheSpareCores(t *testing.T) {
+	for spareCores, expectedMilliseconds := range map[float64]float64{0.01: 250, 0.15: 174, 0.5: 40, 1: 15, 3: 5} {
+		require.InDelta(t, expectedMilliseconds, ComputeInterval(40, 6, spareCores).Seconds()*1000, 0.5, "%v spare cores", spareCores)
+	}
+}
