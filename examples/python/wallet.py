@@ -229,8 +229,22 @@ def capture_hold(committee, archive, resolver_key, payer, hold, amounts):
         for response in stream_responses(archive, "StreamStatement", request):
             for row in response["rows"]:
                 if row["kind"] == "ENTRY_KIND_HOLD_CAPTURED" and row["relatedId"] == hold:
-                    return row["operationId"]
+                    return check_earlier_capture(archive, payer, row["operationId"], amounts)
     return None
+
+
+def check_earlier_capture(archive, payer, capture, amounts):
+    """Return capture once it has credited amounts. Raise OperationError if it has paid others, or was refunded."""
+    deadline = time.monotonic() + pay.RETRY_DURATION_SECONDS
+    while True:
+        payment = archive.call_method("GetPayment", {"sender": payer, "id": capture})["payment"]
+        if payment["status"] != "STATUS_SENT" or time.monotonic() > deadline:
+            break
+        time.sleep(RETRY_DELAY_SECONDS)
+    paid_amounts = [int(leg["amount"]) for leg in payment["legs"]]
+    if payment["status"] != "STATUS_CREDITED" or amounts and paid_amounts != [amount for amount in amounts if amount]:
+        raise OperationError(payment, f"{payment['status']} with the amounts {paid_amounts}")
+    return capture
 
 
 def run_checkout(committee, archive, registrar_key, treasury, treasury_key, user, merchant):

@@ -50,6 +50,18 @@ class CommitteeTest(unittest.TestCase):
             build_committee(nodes).confirm_result({"kind": "KIND", "id": "ID"})
 
 
+class CaptureTest(unittest.TestCase):
+    def test_earlier_capture_counts_only_if_it_has_credited_the_amounts(self):
+        def check_capture(amounts, *statuses):
+            payments = [{"payment": {"kind": "KIND", "id": "ID", "status": status, "legs": [{"amount": "7"}]}} for status in statuses]
+            return wallet.check_earlier_capture(mock.Mock(**{"call_method.side_effect": payments}), 1, "ID", amounts)
+
+        self.assertEqual(check_capture([0, 7], "STATUS_SENT", "STATUS_CREDITED"), "ID")
+        for amounts, status in ([7], "STATUS_REFUNDED"), ([7], "STATUS_PARTIALLY_REFUNDED"), ([8], "STATUS_CREDITED"):
+            with self.assertRaisesRegex(wallet.OperationError, status):
+                check_capture(amounts, status)
+
+
 class SigningTest(unittest.TestCase):
     def test_signed_fields_equal_the_vectors(self):
         vectors = json.loads((Path(__file__).parent / "../../docs/reference/signing-vectors.json").read_text())["vectors"]

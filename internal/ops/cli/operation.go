@@ -159,9 +159,11 @@ func (c *connection) submitWithKeys(ctx context.Context, operation *client.Opera
 // checkNotClosed refuses a new operation that would later pay a closed chain among ids. It only warns
 // about one that may be a retry, whose first result must still be reported.
 func (c *connection) checkNotClosed(ctx context.Context, ids ...client.ChainID) error {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
 	states, err := c.readChainKinds(ctx, ids)
-	if err != nil {
-		return err
+	if err != nil { // The operation does not need the partitions of ids, and a refund protects its money.
+		printProgress(c.command, "Warning: cannot check whether chains %v are closed: %v", ids, err)
 	}
 	for _, id := range ids {
 		if !states[id].GetClosed() {
@@ -234,7 +236,7 @@ func explainEffect(failure *client.Error, status client.Status, operation *clien
 	switch {
 	case status == client.StatusSent:
 		return fmt.Sprintf("the payment was sent and will be delivered; repeat the command with --id %v to keep waiting", operation.ID)
-	case operation.Idempotency != nil && failure.Effect != client.EffectNotApplied: // No error says whether an earlier operation has used the key.
+	case operation.Idempotency != nil && !failure.Is(client.ErrInvalidRequest): // No error says whether an earlier operation has used the key.
 		return "retry only with the same --idempotency-key"
 	case failure.Effect == client.EffectFinal:
 		return "final: this operation will never execute"
