@@ -43,6 +43,9 @@ func (n *testNode) measureSettlement(duration time.Duration, afterTransfer func(
 	cancel := n.subscribeDecoded(func(batch *protocol.CertifiedBatch) {
 		checkpointCount += len(batch.Body.Checkpoints)
 		for _, block := range batch.Body.Blocks {
+			if block.Checkpoint != nil { // Version 4 lists them among the blocks.
+				checkpointCount++
+			}
 			for _, credit := range block.Consumed {
 				latencies = append(latencies, c.Now().Sub(credit.OperationID.Timestamp().Time()))
 			}
@@ -63,7 +66,6 @@ func (n *testNode) measureSettlement(duration time.Duration, afterTransfer func(
 // Each request goes only to the leader, so no node's own account of the peer covers all of them.
 func TestPeerThatKeepsRequestingCheckpointsCannotDoubleP99(t *testing.T) {
 	t.Parallel()
-	skipUnlessVersion(t, protocol.Version3) // In version 4 most blocks of this load are checkpoints already.
 	const chainCount, interval = 500, 10 * time.Second
 	// latePivotNotice is the message of statesync that requests checkpoints and savepoints.
 	latePivotNotice := []byte{5, 1}
@@ -92,7 +94,9 @@ func TestPeerThatKeepsRequestingCheckpointsCannotDoubleP99(t *testing.T) {
 				var p99 time.Duration
 				p99, checkpointCount = n.measureSettlement(interval, sendRequest)
 				t.Logf("p99 %s with %d checkpoints, against %s with %d", p99, checkpointCount, usualP99, usualCount)
-				require.Greater(t, checkpointCount, usualCount*5/4, "the requests have no effect")
+				if genesisVersion < protocol.Version4 { // In version 4, a full checkpoint finds most changed chains covered already.
+					require.Greater(t, checkpointCount, usualCount*5/4, "the requests have no effect")
+				}
 				require.Less(t, p99, 2*usualP99)
 			}
 			require.Less(t, checkpointCount, budgetPassesPerInterval*chainCount*11/10)

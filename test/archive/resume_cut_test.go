@@ -79,9 +79,18 @@ func (n *testNetwork) payAcrossPartitions() protocol.Amount {
 
 func TestResumeDiscardsACreditWhoseDebitIsLost(t *testing.T) {
 	t.Parallel()
-	for name, wipedIndexes := range map[string][]int{"no member's disk": {0, 1, 2, 3}, "a stopped member's disk": {0, 1, 2}} {
+	for name, test := range map[string]struct {
+		wipedIndexes []int
+		version      uint32
+	}{
+		"no member's disk":              {[]int{0, 1, 2, 3}, protocol.Version4},
+		"a stopped member's disk":       {[]int{0, 1, 2}, protocol.Version4},
+		"no member's disk in version 3": {[]int{0, 1, 2, 3}, protocol.Version3},
+	} {
 		t.Run(name, func(t *testing.T) {
-			n := launchNetwork(t, func(spec *testnet.Spec) { spec.Archives, spec.Config.Testing.TraceFile = 1, "" })
+			n := launchNetwork(t, func(spec *testnet.Spec) {
+				spec.ProtocolVersion, spec.Archives, spec.Config.Testing.TraceFile = test.version, 1, ""
+			})
 			archive, backupPath := n.ListArchiveNodes()[0], t.TempDir()
 			dataPath := n.loadFiles(archive).Config.DataDirectory
 			logPath := filepath.Join(dataPath, fmt.Sprint("log-", n.client.Network().PartitionOf(1)))
@@ -95,7 +104,7 @@ func TestResumeDiscardsACreditWhoseDebitIsLost(t *testing.T) {
 			require.NoError(t, n.Kill(n.NewContext(), n.ListArchiveNodes()))
 			n.payAcrossPartitions() // Both partitions lose this one.
 			require.NoError(t, n.Kill(n.NewContext(), n.ListNodes()))
-			require.NoError(t, n.EraseData(n.NewContext(), n.ListValidatorNodes(wipedIndexes...)))
+			require.NoError(t, n.EraseData(n.NewContext(), n.ListValidatorNodes(test.wipedIndexes...)))
 			// The archive was behind in the payer's partition.
 			require.NoError(t, os.RemoveAll(filepath.Join(dataPath, "store")))
 			require.NoError(t, os.RemoveAll(logPath))

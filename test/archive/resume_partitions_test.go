@@ -74,14 +74,24 @@ func (n *testNetwork) waitUntilRolledBack() {
 
 func TestIntactPartitionIsCutIfItHasUsedALostBatch(t *testing.T) {
 	t.Parallel()
-	for name, staysUp := range map[string]bool{"it restarts": false, "it stays up": true} {
+	for name, test := range map[string]struct {
+		staysUp bool
+		version uint32
+	}{
+		"it restarts":              {false, protocol.Version4},
+		"it stays up":              {true, protocol.Version4},
+		"it stays up in version 3": {true, protocol.Version3},
+	} {
 		t.Run(name, func(t *testing.T) {
-			n := launchSplitNetwork(t)
+			n := launchNetwork(t, func(spec *testnet.Spec) {
+				splitValidators(spec)
+				spec.ProtocolVersion = test.version
+			})
 			keptBalance := n.payWithoutArchive()
 			lost, intact := n.splitNodes(1)
 			require.NoError(t, n.Kill(n.NewContext(), lost))
 			require.NoError(t, n.EraseData(n.NewContext(), lost))
-			if !staysUp {
+			if !test.staysUp {
 				require.NoError(t, n.Kill(n.NewContext(), intact))
 			}
 			require.NoError(t, n.Start(n.NewContext(), n.ListNodes()))

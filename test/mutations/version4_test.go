@@ -12,6 +12,16 @@ var version4Mutations = []mutation{
 		simulatorDirectory, "TestSeedsWithStreamFaults", `has every chain, but messages \d+ to \d+ .* are missing`,
 	},
 	{
+		"no hash check of a piece",
+		Substitution{"internal/ledger/v4/manifest", `root != p\.Root`, `${0} && false`},
+		"internal/ledger/v4/pieces", "TestEveryAlterationOfAPieceIsRejected", `invalid snapshot data`,
+	},
+	{
+		"a chain of version 4 continues after a failed save",
+		Substitution{"internal/engine/v4", `s\.state\.disableChain\(failure\.chain, engine\.StateStopped, failure\.err\)`, `_ = failure`},
+		replicaDirectory, "TestVersion4ReplaysAnUnsavedChainWithItsUndeliveredPayments", `no stopped chain`,
+	},
+	{
 		"a range needs no evidence",
 		Substitution{streamDirectory, `checkCover\(change\.consumed, .*; err != nil`, `${0} && false`},
 		simulatorDirectory, "TestForgedBatchOfVersion4IsNeverCertified/raised_amount", `suspends although no batch was lost|P1`,

@@ -68,7 +68,7 @@ func newSpec() testnet.Spec {
 }
 
 // runOnEachVersion runs test with spec in protocol versions 3 and 4, which execute, deliver and restore with different code.
-// It is only for the failures F1 to F3, which stored networks of version 3 must still survive.
+// It is for the main test of each of the failures F1 to F3, which stored networks of version 3 must still survive.
 func runOnEachVersion(t *testing.T, spec testnet.Spec, test func(*testing.T, testnet.Spec)) {
 	t.Parallel()
 	for _, version := range []uint32{protocol.Version3, protocol.Version4} {

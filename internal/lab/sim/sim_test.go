@@ -26,6 +26,27 @@ var (
 	shouldTrace = flag.Bool("sim.trace", false, "print the nodes' logs; use with -sim.count=1")
 )
 
+// repeatedTests matches the tests of attacks and repairs that have no counterpart for version 4.
+const repeatedTests = "MisleadsItsPeers|MisroutedOpenings|FalsePruning|PrivatePivot|DuringAnAttack$|StoppedInABareQuorum|" +
+	"IsRepairedFromTheLocalLog|ForgedOwnerSignature|VotesThroughTheTree"
+
+// TestMain runs repeatedTests again on version 4, unless the command line selects tests or a version.
+func TestMain(m *testing.M) {
+	isSelective := false
+	flag.Parse()
+	flag.Visit(func(given *flag.Flag) {
+		isSelective = isSelective || slices.Contains([]string{"test.run", "test.list", "test.fuzz", "test.bench", "sim.version"}, given.Name)
+	})
+	if m.Run() == 0 && !isSelective {
+		fmt.Println("repeating tests with -sim.version", protocol.Version4)
+		*version = protocol.Version4
+		if err := flag.Set("test.run", repeatedTests); err != nil {
+			panic(err)
+		}
+		m.Run()
+	}
+}
+
 func getVersion() uint32 { return uint32(*version) }
 
 // runSeedVariants is Run, preceded by a run without distant nodes if seed draws any.
