@@ -159,7 +159,6 @@ func (r *balanceRead) collectAgreement(ctx context.Context, options ReadOptions)
 		request := &cairnv1.GetBalancesRequest{Partition: uint32(r.partition), Chains: chains, Options: c.buildReadOptions(endpoint, options)}
 		response, attester, err := callAttested(ctx, c, endpoint, request, cairnv1.CairnServiceClient.GetBalances)
 		if connect.CodeOf(err) == connect.CodeUnimplemented { // The node runs 0e0bb7a.
-			endpoint.MarkFailed()
 			return answer{}, nil
 		}
 		if err == nil {
@@ -180,8 +179,8 @@ func (r *balanceRead) collectAgreement(ctx context.Context, options ReadOptions)
 		}
 		if first.response == nil {
 			first = each.Value
-		} else if removedCount := intersectBalances(first.response, each.Value.response); removedCount > max(len(r.ids)/4, maxHotChains) {
-			// One of the two lags far behind or is faulty, and makes every read need proofs. The next reads ask other members.
+		} else if intersectBalances(first.response, each.Value.response) {
+			// One of the two is faulty, and can make every read need proofs. The next reads ask other members.
 			first.endpoint.MarkFailed()
 			each.Value.endpoint.MarkFailed()
 		}
@@ -216,17 +215,22 @@ func (r *balanceRead) checkResponse(ctx context.Context, response *cairnv1.GetBa
 }
 
 // intersectBalances gives agreed the lower position, and removes the balances in which added differs.
-func intersectBalances(agreed, added *cairnv1.GetBalancesResponse) (removedCount int) {
+// It reports whether they differ in an amount that no block after the lower position explains.
+func intersectBalances(agreed, added *cairnv1.GetBalancesResponse) (hasContradiction bool) {
 	if added.Position.BatchHeight < agreed.Position.BatchHeight {
 		agreed.Position = added.Position
 	}
 	for index, balance := range agreed.Balances {
-		if balance != nil && nodepool.SummarizeBalance(balance) != nodepool.SummarizeBalance(added.Balances[index]) {
-			agreed.Balances[index] = nil
-			removedCount++
+		other := added.Balances[index]
+		if balance == nil || nodepool.SummarizeBalance(balance) == nodepool.SummarizeBalance(other) {
+			continue
+		}
+		agreed.Balances[index] = nil
+		if balance.Error == nil && other.Error == nil && balance.Balance != other.Balance {
+			hasContradiction = hasContradiction || max(balance.BatchHeight, other.BatchHeight) <= agreed.Position.BatchHeight
 		}
 	}
-	return removedCount
+	return hasContradiction
 }
 
 // fetchProvenBalances sets the results at indexes. One chain can fail a page, so each is then read by itself.

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
@@ -191,15 +192,22 @@ func TestChainOutsideTheScopeCostsTheOthersFewCalls(t *testing.T) {
 	require.Zero(t, first.proofCount.Load())
 }
 
-func TestMembersThatDifferOnMostBalancesAreAskedLast(t *testing.T) {
-	c := newBalanceClient(t, &balanceNode{height: 5}, &balanceNode{height: 5, alter: func(_ context.Context, response *cairnv1.GetBalancesResponse) {
-		for _, balance := range response.Balances {
-			balance.Balance++
+func TestOnlyMembersThatContradictEachOtherAreAskedLast(t *testing.T) {
+	for batchHeight, isContradiction := range map[uint64]bool{5: true, 6: false} {
+		c := newBalanceClient(t, &balanceNode{height: 5}, &balanceNode{height: 6, alter: func(_ context.Context, response *cairnv1.GetBalancesResponse) {
+			for _, balance := range response.Balances {
+				balance.Balance, balance.BatchHeight = balance.Balance+1, batchHeight
+			}
+		}})
+		agreed, err := newRangeRead(c, 1, 100).collectAgreement(t.Context(), ReadOptions{})
+		require.NoError(t, err)
+		require.Equal(t, make([]*cairnv1.Balance, 100), agreed.Balances)
+		if isContradiction {
+			require.False(t, slices.ContainsFunc(c.pool.ListEndpoints(), func(e *nodepool.Endpoint) bool { return !e.HasRecentFailure() }))
 		}
-	}})
-	_, err := newRangeRead(c, 1, 100).collectAgreement(t.Context(), ReadOptions{})
-	require.NoError(t, err)
-	for _, endpoint := range c.pool.ListEndpoints() {
-		require.True(t, endpoint.HasRecentFailure())
+		first, second := &cairnv1.Balance{Balance: 1, BatchHeight: 1}, &cairnv1.Balance{Balance: 2, BatchHeight: batchHeight}
+		require.Equal(t, isContradiction, intersectBalances(
+			&cairnv1.GetBalancesResponse{Position: &cairnv1.Position{BatchHeight: 5}, Balances: []*cairnv1.Balance{first}},
+			&cairnv1.GetBalancesResponse{Position: &cairnv1.Position{BatchHeight: 6}, Balances: []*cairnv1.Balance{second}}))
 	}
 }

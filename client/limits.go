@@ -22,8 +22,6 @@ const (
 	maxBalanceDelay       = 5 * time.Millisecond
 	// maxConcurrentBalanceCalls bounds the requests of one GetBalances, and the single chains that one of them proves at a time.
 	maxConcurrentBalanceCalls = 8
-	// maxHotChains is the number of chains in any request on which two current members may well differ.
-	maxHotChains = 32
 )
 
 // The window of unanswered submissions in one partition.

@@ -58,9 +58,11 @@ A model that had not written the code found no wrong balance, and three ways to 
 |---|---|
 | A request repeats a chain with 10,000 holds: 129 ms, for a charge of 1.2 ms (measured) | Each chain's holds are added up once. |
 | One chain of a merged request is outside the token's scope, so each was read by itself. | The client halves the request: 17 calls for 256 chains (measured). |
-| A faulty member differs on every balance, so each needs a proof. | The client ranks it, and the member that it was compared with, last for 10 s. One that differs on under a quarter is not noticed. |
+| A faulty member differs on every balance, so each needs a proof. | If no later block explains a difference, the client ranks both members last for 10 s. A first rule counted differences instead, and would have demoted correct members for a read of the busiest merchants. |
 
 ## Not done
 
 - `GetChain` still takes a call and a proof each.
+- A faulty member that also invents later blocks is not demoted. The answers stay right, and cost proofs.
+- If a token covers none of a request's chains, the halving makes two calls for each, one after another.
 - The throttle refuses a call after it has decoded it. A flood of single reads therefore still costs most of their time, and only `requests_per_second` bounds that.

@@ -252,7 +252,7 @@ func (r *reader) PeekAccounts(ids []protocol.ChainID, heads []engine.AccountHead
 		if firstIndex, isRepeated := indexesWithHolds[id]; isRepeated {
 			*head = heads[firstIndex]
 		} else if head.Err == nil {
-			head.State = account.DescribeState(&row.State, &details[index].Extension, certificate.Header.Timestamp)
+			head.State = details[index].DescribeState(&row.State, certificate.Header.Timestamp)
 			head.Height, head.BatchHeight = row.Height, row.BatchHeight
 			if len(details[index].Holds) > 0 {
 				indexesWithHolds[id] = index
