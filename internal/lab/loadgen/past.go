@@ -18,11 +18,14 @@ func AssignPastTraffic(accounts []genesis.Account, profile Profile, end protocol
 		candidates[index] = Account{ID: account.ID, Balance: account.Balance, IsRelay: account.Kind == client.ChainRelay, HasKey: true}
 		traffic[account.ID] = &account.Past
 	}
+	// A past can be longer than any workload. Only its payment count depends on its duration.
+	pastDuration := profile.Duration
+	profile.Duration = min(pastDuration, maxDuration)
 	s, err := NewSynthetic(profile, candidates)
 	if err != nil {
 		return err
 	}
-	paymentCount := s.CountPayments()
+	paymentCount := int(float64(s.CountPayments()) * (pastDuration.Seconds() / profile.Duration.Seconds()))
 	for index, sender := range s.senders {
 		traffic[sender].SentCount = uint64((paymentCount + index) / len(s.senders))
 	}

@@ -150,7 +150,9 @@ func (s *Spec) Validate() error {
 		return errors.New("launch window must be positive")
 	}
 	if s.PastLoad > 0 {
-		if err := new(s.buildPastProfile()).Validate(); err != nil {
+		profile := s.buildPastProfile()
+		profile.Duration = time.Second // The limit of a workload's duration does not apply to a past.
+		if err := profile.Validate(); err != nil {
 			return fmt.Errorf("past load: %w", err)
 		}
 	}
