@@ -27,7 +27,7 @@ The goroutine dumps showed every save inside a write, and no deadlock. So the pr
 | Longer timeouts, or retries | Not tried: it changes the tests | No |
 | Four networks per package, all on disk | No test failed for the disk, but `archive` alone took 578 s, and the suite was stopped unfinished after 12 minutes. The machine's load average was 90 to 160. | Where the machine has no large memory file system |
 | All networks in memory | Not tried. No suite would meet the latency of a real `fsync`. | No |
-| `scenarios`, `promises` and `upgrade` on disk, four networks each, and the others in memory | See below | Yes |
+| `scenarios`, `promises` and `upgrade` on disk, four networks each, and the others in memory | The three passed, in 178, 704 and 703 s on a busy machine. Without the limit, the two longest take 207 and 246 s. | Yes |
 
 No process test cuts the power, and a killed process keeps its page cache, so a memory file system hides no lost write from them. It does shorten each `fsync`, and so changes which interleavings the other packages meet.
 The fault scenarios, the promise check and the upgrades keep real ones. No test's limits, workload or seed changed.
@@ -41,3 +41,8 @@ Three tests assumed that one node's progress implies another state. Each now wai
 | `TestValidatorStartsFromASnapshotFile`, through `waitForSavepoints` | Eight batches imply a new savepoint | It waits until each validator's savepoint is past those batches |
 | Two tests of `payroll --dry-run` | A new client's validator has applied what another has confirmed | They wait until every validator has |
 | `TestDoctorAndPruneUseTheCurrentCommittee` | Batch 1 is not pruned yet after a committee change and a restart | The validators wait for a second archive, so they keep it |
+
+## The duration of CI
+
+A full run takes about 21 minutes on an idle machine, and an estimated 29 with the slow disk. The package tests under the race detector take 11 of them, and `internal/replica` alone takes 610 s, because it runs
+its tests on two protocol versions, one after the other. It took 1,071 s before its slow tests ran in parallel and the second pass was shortened. Running the two passes as two processes is not tried.
