@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/lab/localnet"
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
 	"github.com/corvane-pay/cairn/internal/ops/audit"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
@@ -39,6 +41,25 @@ func TestResumeNeedsNoRecoveryIfTheArchivesKeepTheirDisks(t *testing.T) {
 	_, stderr, exitCode := n.proposeResume(filepath.Join(t.TempDir(), "resume.json"))
 
 	require.Zero(t, exitCode, stderr)
+}
+
+// listFlagsForDiscardedGap returns the flags that "archive recover" asks for if archives have uploaded only some of
+// the batches that plan discarded, and none otherwise. Any other refusal, or a gap within plan, fails the test.
+func (n *testNetwork) listFlagsForDiscardedGap(archive localnet.Node, plan offline.Recovery) []string {
+	n.t.Helper()
+	_, stderr, exitCode := harness.RunCommand(n.NewContext(), "archive", "recover", "--config", archive.GetPath(testnet.ConfigFile))
+	if exitCode == 0 {
+		return nil
+	}
+	match := regexp.MustCompile(`partition (\d+): .*no segment holds batches (\d+).*\n.* with --before (\S+)`).FindStringSubmatch(stderr)
+	require.NotNil(n.t, match, stderr)
+	var partition int
+	var firstMissing uint64
+	_, err := fmt.Sscan(match[1]+" "+match[2], &partition, &firstMissing)
+	require.NoError(n.t, err)
+	require.Greater(n.t, firstMissing, uint64(plan.Partitions[partition].BatchHeight), stderr)
+	n.t.Logf("the store has a gap after the planned cut: %s", stderr)
+	return []string{"--before", match[3]}
 }
 
 // This test follows "Every machine is lost" in docs/operating/backup.md.
@@ -106,7 +127,8 @@ func TestNetworkIsRebuiltFromTheStoreAfterEveryMachineIsLost(t *testing.T) {
 	require.NoFileExists(t, statementPath)
 	require.NoError(t, n.Kill(n.NewContext(), n.ListNodes()))
 	require.NoError(t, n.EraseData(n.NewContext(), n.ListNodes()))
-	n.runCommand(0, &applied, "archive", "recover", "--apply", "--config", archive.GetPath(testnet.ConfigFile))
+	n.runCommand(0, &applied, append([]string{"archive", "recover", "--apply", "--config", archive.GetPath(testnet.ConfigFile)},
+		n.listFlagsForDiscardedGap(archive, plan)...)...)
 	plan = applied.Recovery
 
 	require.NoError(t, n.Start(n.NewContext(), n.ListNodes()))
