@@ -5,10 +5,10 @@ Their logs show that one uploaded the discarded batches 2911 to 2933 again, and 
 
 Measured in 16 simultaneous runs: the gap arose in 1 of 8, and in 4 of 8 with 2 s more before the kill.
 
-**This is an open defect of the product**, and the test works around it.
+**This is an open defect of the product.** The test is right and unchanged, so it fails whenever the gap arises.
 
 | Option | Result |
 |---|---|
 | The test follows the `--before` advice | It passed, but a review found it less strict: that time is exclusive and applies to every partition, so the cut can be lower than the first. Replaced. |
-| After such a refusal only, the test deletes the uploaded segments | Chosen. It now also requires that no partition's cut is lower than the first. It still tolerates a refusal that it did not before. |
-| A record of the applied cut in the store, so that no archive uploads a discarded batch again | Not tried. It is the fix, and the workaround goes with it. |
+| After such a refusal only, the test deletes the uploaded segments | It passed 9 of 9 runs with the gap, and the second cut was never lower than the first, so that remedy works. A review found the test weaker, because it tolerates a refusal. Undone. |
+| A record of the applied cut in the store, so that no archive uploads a discarded batch again | Not tried. It is the likely fix. |

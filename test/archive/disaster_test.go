@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-pay/cairn/internal/lab/localnet"
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
 	"github.com/corvane-pay/cairn/internal/ops/audit"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
@@ -41,23 +39,6 @@ func TestResumeNeedsNoRecoveryIfTheArchivesKeepTheirDisks(t *testing.T) {
 	_, stderr, exitCode := n.proposeResume(filepath.Join(t.TempDir(), "resume.json"))
 
 	require.Zero(t, exitCode, stderr)
-}
-
-// removeUploadsAfterGap works around a known issue: archives with old disks can upload only some of the discarded batches
-// again, and "archive recover" then refuses that gap. In that case it deletes the segments that keptSegments lacks.
-func (n *testNetwork) removeUploadsAfterGap(server *s3server.Server, archive localnet.Node, keptSegments []string) {
-	n.t.Helper()
-	_, stderr, exitCode := harness.RunCommand(n.NewContext(), "archive", "recover", "--config", archive.GetPath(testnet.ConfigFile))
-	if exitCode == 0 {
-		return
-	}
-	require.Contains(n.t, stderr, "no segment holds batches")
-	n.t.Logf("the store has a gap: %s", stderr)
-	for _, name := range server.ListObjects("/segments/") {
-		if !slices.Contains(keptSegments, name) && !strings.Contains(name, "/discarded/") {
-			server.DeleteObject(name)
-		}
-	}
 }
 
 // This test follows "Every machine is lost" in docs/operating/backup.md.
@@ -119,18 +100,13 @@ func TestNetworkIsRebuiltFromTheStoreAfterEveryMachineIsLost(t *testing.T) {
 	require.EqualValues(t, 1, plan.Epoch)
 
 	// The disks of the first attempt still hold the discarded batches.
-	keptSegments := server.ListObjects("/segments/")
 	require.NoError(t, n.Start(n.NewContext(), n.ListNodes()))
 	_, refusal, _ = n.proposeResume(statementPath, "--recovery-id", applied.RecoveryID)
 	require.Contains(t, refusal, "does not match")
 	require.NoFileExists(t, statementPath)
 	require.NoError(t, n.Kill(n.NewContext(), n.ListNodes()))
 	require.NoError(t, n.EraseData(n.NewContext(), n.ListNodes()))
-	n.removeUploadsAfterGap(server, archive, keptSegments)
 	n.runCommand(0, &applied, "archive", "recover", "--apply", "--config", archive.GetPath(testnet.ConfigFile))
-	for index, partition := range plan.Partitions {
-		require.GreaterOrEqual(t, applied.Partitions[index].BatchHeight, partition.BatchHeight)
-	}
 	plan = applied.Recovery
 
 	require.NoError(t, n.Start(n.NewContext(), n.ListNodes()))
