@@ -36,7 +36,7 @@ linters:
     depguard:
       rules:
         utilities:
-          files: ["**/internal/{async,cpucache,hostdial,lab/cputime,multihash,node/clock,node/eventloop,node/hugepage,protocol/codec,ring,version}/*.go", "**/proto/cairn/v1/*.go", "!$test"]
+          files: ["**/internal/{async,cpucache,hostdial,cputime,multihash,node/clock,eventloop,hugepage,protocol/codec,ring,version}/*.go", "**/proto/cairn/v1/*.go", "!$test"]
           deny:
             - &other-packages
               pkg: github.com/corvane-pay/cairn
@@ -106,31 +106,31 @@ linters:
           deny:
             - *other-packages
         operator-formats:
-          files: ["**/internal/{clientlib/apitls,lab/fault,lab/loadhistory,node/access,node/admin,node/budget,node/config,node/health,node/resources,node/trace,ops/netdir,ops/table}/*.go", "!$test"]
+          files: ["**/internal/{clientlib/apitls,fault,lab/loadhistory,node/access,node/admin,node/budget,node/config,node/health,node/resources,node/trace,ops/netdir,ops/table}/*.go", "!$test"]
           list-mode: lax
           allow:
             - github.com/corvane-pay/cairn/internal/protocol
-            - github.com/corvane-pay/cairn/internal/lab/cputime$
+            - github.com/corvane-pay/cairn/internal/cputime$
             - github.com/corvane-pay/cairn/internal/node/health$
             - github.com/corvane-pay/cairn/proto/cairn/v1$
             - github.com/corvane-pay/cairn/internal/node/access$
             - github.com/corvane-pay/cairn/internal/clientlib/apitls$
             - github.com/corvane-pay/cairn/internal/node/config$
-            - github.com/corvane-pay/cairn/internal/lab/fault$
+            - github.com/corvane-pay/cairn/internal/fault$
           deny:
             - *other-packages
         storage-and-transport:
-          files: ["**/internal/{ledger/genesis,node/peer,storage,storage/history,storage/historystore}/*.go", "!$test"]
+          files: ["**/internal/{ledger/genesis,peer,storage,storage/history,storage/historystore}/*.go", "!$test"]
           list-mode: lax
           allow:
             - github.com/corvane-pay/cairn/internal/ledger/v4/
             - github.com/corvane-pay/cairn/internal/protocol
             - github.com/corvane-pay/cairn/internal/hostdial$
             - github.com/corvane-pay/cairn/internal/cpucache$
-            - github.com/corvane-pay/cairn/internal/node/hugepage$
+            - github.com/corvane-pay/cairn/internal/hugepage$
             - github.com/corvane-pay/cairn/internal/async$
             - github.com/corvane-pay/cairn/internal/ledger/chain$
-            - github.com/corvane-pay/cairn/internal/lab/fault$
+            - github.com/corvane-pay/cairn/internal/fault$
             - github.com/corvane-pay/cairn/internal/storage$
           deny:
             - *other-packages
@@ -144,8 +144,8 @@ linters:
             - github.com/corvane-pay/cairn/internal/cpucache$
             - github.com/corvane-pay/cairn/internal/multihash$
             - github.com/corvane-pay/cairn/internal/ledger/chain$
-            - github.com/corvane-pay/cairn/internal/node/eventloop$
-            - github.com/corvane-pay/cairn/internal/node/peer$
+            - github.com/corvane-pay/cairn/internal/eventloop$
+            - github.com/corvane-pay/cairn/internal/peer$
             - github.com/corvane-pay/cairn/internal/storage$
           deny:
             - *other-packages
@@ -156,7 +156,7 @@ linters:
             - github.com/corvane-pay/cairn/internal/engine$
             - github.com/corvane-pay/cairn/internal/ledger/v4/inbox$
             - github.com/corvane-pay/cairn/internal/ledger/v4/stream$
-            - github.com/corvane-pay/cairn/internal/node/eventloop$
+            - github.com/corvane-pay/cairn/internal/eventloop$
             - github.com/corvane-pay/cairn/internal/protocol
             - github.com/corvane-pay/cairn/internal/recovery$
             - github.com/corvane-pay/cairn/internal/replica/sources$
@@ -170,12 +170,12 @@ linters:
             - github.com/corvane-pay/cairn/internal/storage/savepoint$
             - github.com/corvane-pay/cairn/internal/replica/streaming$
             - github.com/corvane-pay/cairn/internal/multihash$
-            - github.com/corvane-pay/cairn/internal/lab/fault$
+            - github.com/corvane-pay/cairn/internal/fault$
             - github.com/corvane-pay/cairn/internal/ledger
             - github.com/corvane-pay/cairn/internal/engine
             - github.com/corvane-pay/cairn/internal/protocol
-            - github.com/corvane-pay/cairn/internal/node/eventloop$
-            - github.com/corvane-pay/cairn/internal/node/peer$
+            - github.com/corvane-pay/cairn/internal/eventloop$
+            - github.com/corvane-pay/cairn/internal/peer$
             - github.com/corvane-pay/cairn/internal/replica/delivery$
             - github.com/corvane-pay/cairn/internal/replica/sources$
             - github.com/corvane-pay/cairn/internal/replica/statesync$
@@ -196,8 +196,8 @@ linters:
             - github.com/corvane-pay/cairn/internal/replica/catchup$
             - github.com/corvane-pay/cairn/internal/replica/mempool$
             - github.com/corvane-pay/cairn/internal/replica/proposer$
-            - github.com/corvane-pay/cairn/internal/node/eventloop$
-            - github.com/corvane-pay/cairn/internal/node/peer$
+            - github.com/corvane-pay/cairn/internal/eventloop$
+            - github.com/corvane-pay/cairn/internal/peer$
             - github.com/corvane-pay/cairn/internal/storage$
           deny:
             - *other-packages
@@ -280,18 +280,18 @@ linters:
             - github.com/corvane-pay/cairn/internal/ledger/chain$
             - github.com/corvane-pay/cairn/internal/node/config$
             - github.com/corvane-pay/cairn/internal/replica/consensus$
-            - github.com/corvane-pay/cairn/internal/node/eventloop$
-            - github.com/corvane-pay/cairn/internal/lab/fault$
+            - github.com/corvane-pay/cairn/internal/eventloop$
+            - github.com/corvane-pay/cairn/internal/fault$
             - github.com/corvane-pay/cairn/internal/ledger/genesis$
             - github.com/corvane-pay/cairn/internal/node/clock$
-            - github.com/corvane-pay/cairn/internal/lab/cputime$
+            - github.com/corvane-pay/cairn/internal/cputime$
             - github.com/corvane-pay/cairn/internal/node/host$
-            - github.com/corvane-pay/cairn/internal/node/hugepage$
+            - github.com/corvane-pay/cairn/internal/hugepage$
             - github.com/corvane-pay/cairn/internal/ops/netclient$
             - github.com/corvane-pay/cairn/internal/ops/netdir$
             - github.com/corvane-pay/cairn/internal/ops/netstatus$
             - github.com/corvane-pay/cairn/internal/clientlib/nodepool$
-            - github.com/corvane-pay/cairn/internal/node/peer$
+            - github.com/corvane-pay/cairn/internal/peer$
             - github.com/corvane-pay/cairn/internal/replica$
             - github.com/corvane-pay/cairn/internal/replica/statesync$
             - github.com/corvane-pay/cairn/internal/storage$
@@ -337,7 +337,7 @@ linters:
           deny:
             - *other-packages
         tests-below-api:
-          files: ["**/internal/{lab/fault,ledger,ledger/chain,ledger/genesis,node/eventloop,node/peer,replica,replica/consensus,replica/delivery,replica/statesync,storage,storage/history,storage/historystore}/*_test.go"]
+          files: ["**/internal/{fault,ledger,ledger/chain,ledger/genesis,eventloop,peer,replica,replica/consensus,replica/delivery,replica/statesync,storage,storage/history,storage/historystore}/*_test.go"]
           deny:
             - pkg: github.com/corvane-pay/cairn/client
             - pkg: github.com/corvane-pay/cairn/internal/clientlib/
@@ -345,21 +345,21 @@ linters:
             - pkg: github.com/corvane-pay/cairn/internal/node$
             - pkg: github.com/corvane-pay/cairn/proto/
         tests-below-replica:
-          files: ["**/internal/{lab/fault,ledger,ledger/chain,ledger/genesis,node/eventloop,node/peer,replica/consensus,replica/delivery,replica/statesync,storage,storage/history,storage/historystore}/*_test.go"]
+          files: ["**/internal/{fault,ledger,ledger/chain,ledger/genesis,eventloop,peer,replica/consensus,replica/delivery,replica/statesync,storage,storage/history,storage/historystore}/*_test.go"]
           deny:
             - pkg: github.com/corvane-pay/cairn/internal/replica$
         unassigned:
           files:
             - "**/internal/**/*.go"
             - "!$test"
-            - "!**/internal/{async,cpucache,hostdial,lab/cputime,multihash,node/clock,node/eventloop,node/hugepage,protocol/codec,ring,version}/*.go"
+            - "!**/internal/{async,cpucache,hostdial,cputime,multihash,node/clock,eventloop,hugepage,protocol/codec,ring,version}/*.go"
             - "!**/internal/{engine,protocol,protocol/accumulator,protocol/formats,protocol/merkle,protocol/protocoltest,protocol/v4,recovery,replica/timing}/*.go"
             - "!**/internal/ledger/v4/**/*.go"
             - "!**/internal/ledger/convert/*.go"
             - "!**/internal/storage/savepoint/*.go"
             - "!**/internal/{ledger/chain,replica/consensus}/*.go"
-            - "!**/internal/{clientlib/apitls,lab/fault,lab/loadhistory,node/access,node/admin,node/budget,node/config,node/health,node/resources,node/trace,ops/netdir,ops/table}/*.go"
-            - "!**/internal/{ledger/genesis,node/peer,storage,storage/history,storage/historystore}/*.go"
+            - "!**/internal/{clientlib/apitls,fault,lab/loadhistory,node/access,node/admin,node/budget,node/config,node/health,node/resources,node/trace,ops/netdir,ops/table}/*.go"
+            - "!**/internal/{ledger/genesis,peer,storage,storage/history,storage/historystore}/*.go"
             - "!**/internal/{ledger,replica/delivery,replica/sources,replica/statesync}/*.go"
             - "!**/internal/replica/streaming/*.go"
             - "!**/internal/engine/*/**.go"

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/engine"
-	"github.com/corvane-pay/cairn/internal/node/eventloop"
+	"github.com/corvane-pay/cairn/internal/eventloop"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/storage"
 )

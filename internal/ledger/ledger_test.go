@@ -8,8 +8,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-pay/cairn/internal/lab/fault"
-	"github.com/corvane-pay/cairn/internal/node/hugepage"
+	"github.com/corvane-pay/cairn/internal/fault"
+	"github.com/corvane-pay/cairn/internal/hugepage"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apitls"
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
-	"github.com/corvane-pay/cairn/internal/lab/cputime"
+	"github.com/corvane-pay/cairn/internal/cputime"
 	"github.com/corvane-pay/cairn/internal/node/access"
 	"github.com/corvane-pay/cairn/internal/node/api"
 	"github.com/corvane-pay/cairn/internal/ops/netclient"

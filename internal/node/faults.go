@@ -6,7 +6,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 
-	"github.com/corvane-pay/cairn/internal/lab/fault"
+	"github.com/corvane-pay/cairn/internal/fault"
 	"github.com/corvane-pay/cairn/internal/node/admin"
 	"github.com/corvane-pay/cairn/internal/node/config"
 )

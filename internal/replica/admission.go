@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"github.com/corvane-pay/cairn/internal/node/peer"
+	"github.com/corvane-pay/cairn/internal/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/mempool"
 	"github.com/corvane-pay/cairn/internal/replica/proposer"

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/corvane-pay/cairn/internal/engine"
-	"github.com/corvane-pay/cairn/internal/node/peer"
+	"github.com/corvane-pay/cairn/internal/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 

@@ -1,6 +1,6 @@
 package replica
 
-import "github.com/corvane-pay/cairn/internal/node/eventloop"
+import "github.com/corvane-pay/cairn/internal/eventloop"
 
 // countingLoop counts offloaded work, so that a restore can wait for the store
 // writes of the ledger that it replaces.

@@ -3,7 +3,7 @@ package replica
 import (
 	"errors"
 
-	"github.com/corvane-pay/cairn/internal/node/peer"
+	"github.com/corvane-pay/cairn/internal/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/batchlog"
 	"github.com/corvane-pay/cairn/internal/replica/catchup"

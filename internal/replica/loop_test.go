@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-pay/cairn/internal/lab/fault"
-	"github.com/corvane-pay/cairn/internal/node/eventloop"
+	"github.com/corvane-pay/cairn/internal/eventloop"
+	"github.com/corvane-pay/cairn/internal/fault"
 )
 
 // slowExecutionLoop adds delay to the next execution of a node.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/engine"
-	"github.com/corvane-pay/cairn/internal/node/peer"
+	"github.com/corvane-pay/cairn/internal/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/recovery"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"

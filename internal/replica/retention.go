@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/engine/versions"
-	"github.com/corvane-pay/cairn/internal/node/peer"
+	"github.com/corvane-pay/cairn/internal/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
 )

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	nodeconfig "github.com/corvane-pay/cairn/internal/node/config"
-	"github.com/corvane-pay/cairn/internal/node/peer"
+	"github.com/corvane-pay/cairn/internal/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
 	"github.com/corvane-pay/cairn/internal/storage"

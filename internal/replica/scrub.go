@@ -4,7 +4,7 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/corvane-pay/cairn/internal/node/eventloop"
+	"github.com/corvane-pay/cairn/internal/eventloop"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/storage"
 )

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	v3 "github.com/corvane-pay/cairn/internal/engine/v3"
-	"github.com/corvane-pay/cairn/internal/node/eventloop"
+	"github.com/corvane-pay/cairn/internal/eventloop"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/corvane-pay/cairn/internal/lab/fault"
+	"github.com/corvane-pay/cairn/internal/fault"
 )
 
 // interceptedFS injects file system faults, and passes the error of every

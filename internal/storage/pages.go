@@ -3,7 +3,7 @@ package storage
 import (
 	"fmt"
 
-	"github.com/corvane-pay/cairn/internal/lab/fault"
+	"github.com/corvane-pay/cairn/internal/fault"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/client"
-	"github.com/corvane-pay/cairn/internal/lab/cputime"
+	"github.com/corvane-pay/cairn/internal/cputime"
 	"github.com/corvane-pay/cairn/internal/ops/netclient"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
 )

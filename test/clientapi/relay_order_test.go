@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/client"
-	"github.com/corvane-pay/cairn/internal/lab/fault"
+	"github.com/corvane-pay/cairn/internal/fault"
 )
 
 func TestRelaysDirectPaymentDoesNotOvertakeItsPaymentViaItself(t *testing.T) {

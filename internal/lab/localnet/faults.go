@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"github.com/corvane-pay/cairn/internal/async"
-	"github.com/corvane-pay/cairn/internal/lab/fault"
+	"github.com/corvane-pay/cairn/internal/fault"
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
 	"github.com/corvane-pay/cairn/internal/node/config"
 )

@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"github.com/corvane-pay/cairn/internal/node/peer"
+	"github.com/corvane-pay/cairn/internal/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/engine/versions"
+	"github.com/corvane-pay/cairn/internal/eventloop"
 	"github.com/corvane-pay/cairn/internal/ledger/genesis"
-	"github.com/corvane-pay/cairn/internal/node/eventloop"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 

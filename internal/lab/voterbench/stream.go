@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/lab/loadgen"
-	"github.com/corvane-pay/cairn/internal/node/peer"
+	"github.com/corvane-pay/cairn/internal/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 

@@ -7,7 +7,7 @@ import (
 	"context"
 	"errors"
 
-	"github.com/corvane-pay/cairn/internal/lab/fault"
+	"github.com/corvane-pay/cairn/internal/fault"
 	"github.com/corvane-pay/cairn/internal/node/health"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )

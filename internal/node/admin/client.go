@@ -9,7 +9,7 @@ import (
 	"net/http"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apitls"
-	"github.com/corvane-pay/cairn/internal/lab/fault"
+	"github.com/corvane-pay/cairn/internal/fault"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/corvane-pay/cairn/internal/lab/cputime"
+	"github.com/corvane-pay/cairn/internal/cputime"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/corvane-pay/cairn/internal/node/eventloop"
+	"github.com/corvane-pay/cairn/internal/eventloop"
 )
 
 // offsetLoop adds offset to the time of Loop.

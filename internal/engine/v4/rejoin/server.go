@@ -6,7 +6,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/engine/v4/durable"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/pieces"
-	"github.com/corvane-pay/cairn/internal/node/peer"
+	"github.com/corvane-pay/cairn/internal/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
