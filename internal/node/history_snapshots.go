@@ -73,6 +73,9 @@ func (n *node) uploadDueSnapshots(storeIndex int) {
 }
 
 func (n *node) uploadSnapshot(p *historyPartition, target historystore.Snapshot, pivot *protocol.Certificate) error {
+	if err := p.CheckAppliedCut(n.history.ctx, target.Store, target.KnownBatch); err != nil {
+		return err
+	}
 	if err := n.history.files.UploadSnapshot(n.history.ctx, target, pivot, p.store, p.log); err != nil {
 		return err
 	}
@@ -142,6 +145,10 @@ func (n *node) scrubSnapshotCopies(pivot protocol.KnownBatch, listed []historyst
 	}
 	failures = nil
 	failed = slices.DeleteFunc(failed, func(target historystore.Snapshot) bool {
+		if err := h.partitions[pivot.Partition].CheckAppliedCut(h.ctx, target.Store, pivot); err != nil {
+			failures = errors.Join(failures, err)
+			return false
+		}
 		err := target.WriteContent(h.ctx, func(output io.Writer) error {
 			return valid.ReadContent(h.ctx, func(content io.Reader) error {
 				_, err := io.Copy(output, content)

@@ -107,6 +107,9 @@ func TestNetworkIsRebuiltFromTheStoreAfterEveryMachineIsLost(t *testing.T) {
 	require.NoError(t, n.Kill(n.NewContext(), n.ListNodes()))
 	require.NoError(t, n.EraseData(n.NewContext(), n.ListNodes()))
 	n.runCommand(0, &applied, "archive", "recover", "--apply", "--config", archive.GetPath(testnet.ConfigFile))
+	for index, first := range plan.Partitions {
+		require.GreaterOrEqual(t, applied.Partitions[index].BatchHeight, first.BatchHeight, "the second cut of partition %d", index)
+	}
 	plan = applied.Recovery
 
 	require.NoError(t, n.Start(n.NewContext(), n.ListNodes()))

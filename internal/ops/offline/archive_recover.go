@@ -30,6 +30,8 @@ type Recovery struct {
 	stores []*historystore.Store
 	// verifiedEpoch is the latest epoch that the stores prove.
 	verifiedEpoch protocol.Epoch
+	// storedUntil is the latest timestamp of a stored batch.
+	storedUntil protocol.Timestamp
 }
 
 // RecoveredPartition describes the end of one partition in a Recovery.
@@ -83,7 +85,13 @@ func (n *Node) PlanRecovery(ctx context.Context, before time.Time) (*Recovery, e
 	}
 	sources := make([]protocol.CutSource, len(storedEnds))
 	for id := range protocol.PartitionID(len(storedEnds)) {
-		if recovery.Partitions[id], err = n.planPartitionRecovery(ctx, stores, id, storedEnds[id].Last.Heights.Last, end); err != nil {
+		storedEnd := protocol.NewKnownBatch(storedEnds[id].Last.GetHeader(storedEnds[id].Last.Heights.Last))
+		recovery.storedUntil = max(recovery.storedUntil, storedEnd.Timestamp)
+		last, err := historystore.FindContiguousEnd(ctx, stores, storedEnd)
+		if err == nil {
+			recovery.Partitions[id], err = n.planPartitionRecovery(ctx, stores, id, last, end)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("partition %d: %w", id, err)
 		}
 		sources[id] = n.newCutSource(ctx, historystore.NewReader(stores, id), recovery.Partitions[id].BatchHeight)
@@ -289,10 +297,13 @@ func (r *Recovery) ListLastBatches() (batches []protocol.KnownBatch) {
 	return batches
 }
 
-// Apply makes the stores end as planned. It moves all later objects to a directory of discarded objects in
-// each store, whose name it returns. No archive may be running. After an interruption, plan again.
+// Apply makes the stores end as planned. It records the cut in each store, so that no archive uploads beyond it, and moves all later
+// objects to a directory of discarded objects, whose name it returns. No archive may be running. After an interruption, plan again.
 func (r *Recovery) Apply(ctx context.Context) (directory string, err error) {
 	directory = historystore.FormatDiscardedDirectory()
+	if err := historystore.SaveCut(ctx, r.stores, max(protocol.NewTimestamp(time.Now()), r.storedUntil+1), r.ListLastBatches()); err != nil {
+		return "", err
+	}
 	// Unverifiable epoch objects move first: a repeated plan accepts them only while a valid batch follows its end.
 	for _, store := range r.stores {
 		if err := store.DiscardEpochsAfter(ctx, r.verifiedEpoch, directory); err != nil {

@@ -83,6 +83,47 @@ func TestRepeatedRecoveryDiscardsNothingMore(t *testing.T) {
 	}
 }
 
+func TestRepeatedRecoveryAcceptsAGapBeyondTheAppliedCut(t *testing.T) {
+	for name, test := range map[string]struct {
+		uploadedHeights []protocol.BatchHeight
+		expectedHeight  protocol.BatchHeight
+	}{
+		"gap after the cut":    {[]protocol.BatchHeight{7}, 4},
+		"gap after one upload": {[]protocol.BatchHeight{5, 7}, 5},
+		"no gap":               {[]protocol.BatchHeight{5, 6, 7}, 7},
+	} {
+		t.Run(name, func(t *testing.T) {
+			node, directory := createGenesisNode(t, 1), t.TempDir()
+			node.Config.History.StoreURLs = []string{"file://" + directory}
+			for _, id := range node.Partitions {
+				executeIdleHistory(t, node, id, 1, 2, 3, 4, 5, 6, 7, 8).uploadSegments(t, "file://"+directory)
+			}
+			first, err := node.PlanRecovery(t.Context(), node.Genesis.Timestamp.Add(5*node.Genesis.CheckpointInterval).Time())
+			require.NoError(t, err)
+			discardedDirectory, err := first.Apply(t.Context())
+			require.NoError(t, err)
+			root := filepath.Join(directory, node.Verifier.Network().ID.String())
+			formatName := func(height protocol.BatchHeight) string {
+				return historystore.FormatSegmentName(0, protocol.BatchRange{First: height, Last: height})
+			}
+			for _, height := range test.uploadedHeights { // These uploads were in flight during Apply.
+				require.NoError(t, os.Link(filepath.Join(root, discardedDirectory, formatName(height)), filepath.Join(root, formatName(height))))
+			}
+
+			second, err := node.PlanRecovery(t.Context(), time.Time{})
+
+			require.NoError(t, err)
+			require.Equal(t, test.expectedHeight, second.Partitions[0].BatchHeight)
+			require.EqualValues(t, 7-test.expectedHeight, second.Partitions[0].DiscardedBatchCount)
+			require.Equal(t, first.ListLastBatches()[1:], second.ListLastBatches()[1:])
+
+			require.NoError(t, os.Remove(filepath.Join(root, formatName(3))))
+			_, err = node.PlanRecovery(t.Context(), time.Time{})
+			require.ErrorIs(t, err, historystore.ErrNotStored, "a gap below the cut is a loss")
+		})
+	}
+}
+
 func TestRecoveryCanGiveUpAnUnverifiableEnd(t *testing.T) {
 	for name, expectedHeight := range map[string]protocol.BatchHeight{"absent epoch": 2, "damaged epoch": 2, "empty last segment": 6} {
 		t.Run(name, func(t *testing.T) {

@@ -89,11 +89,15 @@ func (s *Store) VerifyEpochChanges(ctx context.Context, requiredEpoch protocol.E
 
 // saveEpochChanges stores each known change after epoch after, unless the store has a valid
 // copy. It returns the latest epoch that is stored together with all earlier ones.
-func (s *Store) saveEpochChanges(ctx context.Context, after protocol.Epoch) (protocol.Epoch, error) {
+func (m *mirror) saveEpochChanges(after protocol.Epoch) (protocol.Epoch, error) {
+	s, ctx := m.store, m.ctx
 	for _, change := range s.verifier.ListEpochChanges(after) {
 		epoch := change.Certificate.Header.Epoch + 1
 		err := s.readEpochChange(ctx, epoch)
 		if err != nil {
+			if err := m.CheckAppliedCut(ctx, s, protocol.NewKnownBatch(&change.Certificate.Header)); err != nil {
+				return after, err
+			}
 			if err = s.writeObject(ctx, formatEpochName(epoch), change.AppendTo([]byte(epochMagic))); err == nil {
 				err = s.readEpochChange(ctx, epoch)
 			}

@@ -69,7 +69,7 @@ func (m *mirror) runScrubs() {
 		for m.ctx.Err() == nil {
 			_, err := m.store.saveResumeStatements(m.ctx, 0)
 			if err == nil {
-				_, err = m.store.saveEpochChanges(m.ctx, 0)
+				_, err = m.saveEpochChanges(0)
 			}
 			var scrubErr error
 			remaining.Last, scrubErr = m.scrubRange(remaining, rate)

@@ -94,7 +94,7 @@ func (m *mirror) runUploads() {
 		}
 		if err == nil && builder.isSealed {
 			// After a disaster, a segment can be verified only with the committee that certified it.
-			if savedEpoch, err = m.store.saveEpochChanges(m.ctx, savedEpoch); err == nil {
+			if savedEpoch, err = m.saveEpochChanges(savedEpoch); err == nil {
 				err = m.uploadNextSegment(builder)
 			}
 		}
@@ -201,6 +201,9 @@ func (m *mirror) uploadSegment(heights protocol.BatchRange, batches []storage.Lo
 		return fmt.Errorf("refusing to upload invalid batches: %w", err)
 	}
 	if err := m.store.preserveDiscardedSegment(m.ctx, m.config.Partition, heights); err != nil {
+		return err
+	}
+	if err := m.CheckAppliedCut(m.ctx, m.store, protocol.NewKnownBatch(segment.GetHeader(segment.Heights.Last))); err != nil {
 		return err
 	}
 	if err := m.store.writeObject(m.ctx, name, object); err != nil {
