@@ -1020,6 +1020,7 @@ components:
         previousHash:
           type: string
           title: previous_hash
+          description: From protocol version 4 on, only the first 16 digits of that hash.
         previousBatchHeight:
           type:
             - integer

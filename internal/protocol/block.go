@@ -91,7 +91,8 @@ type Block struct {
 	Checkpoint *Checkpoint
 	Chain      ChainID
 	Height     BlockHeight
-	Previous   Hash
+	// Previous is the hash of the previous block. In a block with an Original, only a prefix of it is set.
+	Previous Hash
 	// PreviousBatch is the height of the batch that holds the previous block.
 	PreviousBatch BatchHeight
 	StateHash     Hash

@@ -1,9 +1,12 @@
 package apiconv
 
 import (
+	"encoding/hex"
+
 	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
@@ -96,6 +99,9 @@ func DescribeBlock(block *protocol.Block, hash protocol.Hash) *cairnv1.Block {
 		Operations:          describeAll(block.Operations, describeExecuted),
 		Outgoing:            describeAll(block.Outgoing, describeMessage),
 		StateHash:           block.StateHash.String(),
+	}
+	if block.Original != nil {
+		described.PreviousHash = hex.EncodeToString(block.Previous[:v4.ParentPrefixBytes])
 	}
 	if checkpoint := block.Checkpoint; checkpoint != nil {
 		described.Checkpoint = &cairnv1.Checkpoint{UnfinishedMessages: checkpoint.Unfinished.Count, SnapshotBytes: checkpoint.SnapshotBytes}

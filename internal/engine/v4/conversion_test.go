@@ -184,7 +184,7 @@ func TestConvertedChainsContinueTheirBlocks(t *testing.T) {
 		Chain: placeholderChain, ID: before.drawID(0), Kind: protocol.OperationOpenChain, Owner: protocoltest.DeriveKey(1), ChainKind: protocol.ChainAccount,
 	})}, 0).Blocks[0]
 	require.Equal(t, placeholder.Height()+1, opening.Height)
-	require.Equal(t, placeholder.BlockHash(), opening.Previous)
+	require.Equal(t, v4.TruncateParentHash(opening.Chain, placeholder.BlockHash()), opening.Previous)
 	require.Equal(t, placeholder.BatchHeight(), opening.PreviousBatch)
 	payPlaceholder()
 	after.commitBatch(nil, 0)

@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"bytes"
+
 	"github.com/corvane-pay/cairn/internal/protocol"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 )
@@ -47,7 +49,9 @@ type blockID struct {
 
 // blockEffect is what a block changes in its chain.
 type blockEffect struct {
-	previous, hash, stateHash protocol.Hash
+	// parentPrefix is the part of the previous block's hash that the block holds.
+	parentPrefix    []byte
+	hash, stateHash protocol.Hash
 	// balanceChange is modulo 2^64.
 	balanceChange protocol.Amount
 }
@@ -57,7 +61,7 @@ func (p *partition) appendBlock(chain *chainModel, block blockID, effect blockEf
 	if !p.hasFullModel && block.height <= chain.startHeight {
 		return // The listed balance includes this block.
 	}
-	if block.height != chain.height+1 || !chain.blockHash.IsZero() && effect.previous != chain.blockHash {
+	if block.height != chain.height+1 || !chain.blockHash.IsZero() && !bytes.HasPrefix(chain.blockHash[:], effect.parentPrefix) {
 		p.addViolation(CheckOrder, "block %d of chain %d in batch %d does not follow the certified block %d",
 			block.height, block.chain, p.header.Height, chain.height)
 	}

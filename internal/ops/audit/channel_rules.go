@@ -67,7 +67,7 @@ func (p *partition) applyChannelBlock(block *protocol.Block, hash protocol.Hash)
 	p.checkCauses(block)
 	chain := p.getChain(block.Chain)
 	p.followAccount(block, chain)
-	p.appendBlock(chain, id, blockEffect{block.Previous, hash, block.StateHash, change})
+	p.appendBlock(chain, id, blockEffect{block.Previous[:], hash, block.StateHash, change})
 }
 
 func (p *partition) applyConsumed(block *protocol.Block) (total protocol.Amount) {

@@ -153,7 +153,7 @@ func (m *version4Model) applyBlock(block *v4.Block, hash protocol.Hash) {
 			block.Height, block.Chain, block.PreviousBatch, previous)
 	}
 	chain.row.batchHeight = m.header.Height
-	m.appendBlock(chain, id, blockEffect{block.Previous, hash, block.StateHash, change})
+	m.appendBlock(chain, id, blockEffect{block.Previous[:v4.CountParentBytes(block.Chain)], hash, block.StateHash, change})
 	if m.hasAccounts {
 		m.checkAccount(block, chain)
 	}

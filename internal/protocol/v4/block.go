@@ -28,7 +28,7 @@ type Block struct {
 	Operations []Executed
 	Chain      protocol.ChainID
 	Height     protocol.BlockHeight
-	// PreviousBatch is the height of the batch that holds the block with the hash Previous.
+	// PreviousBatch is the height of the batch that holds the previous block, and Previous is TruncateParentHash of that block's hash.
 	PreviousBatch protocol.BatchHeight
 	Previous      Hash
 	StateHash     Hash
@@ -46,6 +46,24 @@ const (
 	FlagOperations          = 0x08
 	FlagCongestedSubscriber = 0x10
 )
+
+// ParentPrefixBytes is the part of the previous block's hash that a block holds. The headers' parent hashes authenticate
+// the order of blocks. The prefix only lets a stream's cursor, which holds as many bytes, detect a discarded history.
+const ParentPrefixBytes = 8
+
+// CountParentBytes returns the encoded length of Block.Previous for chain. A block of the admin chain has the form of the earlier versions.
+func CountParentBytes(chain protocol.ChainID) int {
+	if chain == protocol.AdminChain {
+		return len(Hash{})
+	}
+	return ParentPrefixBytes
+}
+
+// TruncateParentHash returns Block.Previous for the block of chain that follows the one with parentHash.
+func TruncateParentHash(chain protocol.ChainID, parentHash Hash) Hash {
+	clear(parentHash[CountParentBytes(chain):])
+	return parentHash
+}
 
 // IsUnopened reports whether b stands for a chain that is not open.
 func (b *Block) IsUnopened() bool { return b.Height == 0 }
@@ -109,7 +127,7 @@ func (b *Block) computeFlags() byte {
 func (b *Block) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendUvarint(codec.AppendUvarint(buffer, b.Chain), b.Height)
 	if !b.IsUnopened() {
-		buffer = append(codec.AppendUvarint(buffer, b.PreviousBatch), b.Previous[:]...)
+		buffer = append(codec.AppendUvarint(buffer, b.PreviousBatch), b.Previous[:CountParentBytes(b.Chain)]...)
 		buffer = append(buffer, b.StateHash[:]...)
 	}
 	buffer = append(buffer, b.computeFlags())
@@ -170,7 +188,7 @@ func (b *Block) decodeWithMemory(reader *codec.Reader, memory *blockMemory) {
 	b.Height = protocol.BlockHeight(reader.ReadUvarint())
 	if !b.IsUnopened() {
 		b.PreviousBatch = protocol.BatchHeight(reader.ReadUvarint())
-		reader.ReadFixed(b.Previous[:])
+		reader.ReadFixed(b.Previous[:CountParentBytes(b.Chain)])
 		reader.ReadFixed(b.StateHash[:])
 	}
 	flags := reader.ReadUint8()

@@ -124,7 +124,7 @@ type Batch struct {
 }
 
 // Encoded sizes that only choose the capacities of buffers.
-const minBlockBytes, typicalPaymentBytes = 64, 256
+const minBlockBytes, typicalPaymentBytes = 44, 192
 
 // Encode sets the other fields of b from b.Body. It appends the encoding to buffer, which must be empty.
 func (b *Batch) Encode(buffer []byte) {

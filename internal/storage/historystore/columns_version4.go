@@ -52,18 +52,18 @@ func (c *columnCoder) moveRange(length *uint64) (moved v4.Range) {
 func (c *columnCoder) moveVersion4Block(previousChain, batchHeight uint64) (chain uint64) {
 	start := c.getOffset()
 	chain = c.moveDifference(columnChains, previousChain)
-	model := c.chains[chain]
+	model, parentBytes := c.chains[chain], v4.CountParentBytes(protocol.ChainID(chain))
 	if model == nil {
 		model = &chainModel{height: c.moveNumber(columnHeights)}
 		c.chains[chain] = model
 		if model.height != 0 {
 			c.moveDifference(columnPreviousBatches, batchHeight)
-			c.moveBytes(columnRandom, len(model.blockHash), nil)
+			c.moveBytes(columnRandom, parentBytes, nil)
 			c.moveStateHash(model, false)
 		}
 	} else if model.height = c.moveDifference(columnPredictedNumbers, model.height+1); model.height != 0 {
 		c.moveDifference(columnPredictedNumbers, model.batchHeight)
-		c.moveBytes(columnPredictedBytes, len(model.blockHash), model.blockHash[:])
+		c.moveBytes(columnPredictedBytes, parentBytes, model.blockHash[:])
 		c.moveStateHash(model, c.moveChoice(func(rest codec.Reader) bool {
 			return bytes.Equal(rest.ReadRaw(len(model.stateHash)), model.stateHash[:])
 		}))

@@ -921,11 +921,12 @@ func (x *ExecutedOperation) GetRecoveryTimeMs() int64 {
 
 // Block is one step of one chain.
 type Block struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Chain        uint64                 `protobuf:"varint,1,opt,name=chain,proto3" json:"chain,omitempty"`
-	Height       uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
-	Hash         string                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
-	PreviousHash string                 `protobuf:"bytes,4,opt,name=previous_hash,json=previousHash,proto3" json:"previous_hash,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Chain  uint64                 `protobuf:"varint,1,opt,name=chain,proto3" json:"chain,omitempty"`
+	Height uint64                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	Hash   string                 `protobuf:"bytes,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	// From protocol version 4 on, only the first 16 digits of that hash.
+	PreviousHash string `protobuf:"bytes,4,opt,name=previous_hash,json=previousHash,proto3" json:"previous_hash,omitempty"`
 	// The batch that holds the chain's previous block.
 	PreviousBatchHeight uint64               `protobuf:"varint,5,opt,name=previous_batch_height,json=previousBatchHeight,proto3" json:"previous_batch_height,omitempty"`
 	Consumed            []*Message           `protobuf:"bytes,6,rep,name=consumed,proto3" json:"consumed,omitempty"`

@@ -66,7 +66,7 @@ func (b *blockBuilder) buildBlock(block *v4.Block, slot rows.Slot, candidates []
 		return nil
 	}
 	block.Height = b.draft.Height + 1
-	block.Previous, block.PreviousBatch = b.draft.BlockHash, b.draft.BatchHeight
+	block.Previous, block.PreviousBatch = v4.TruncateParentHash(block.Chain, b.draft.BlockHash), b.draft.BatchHeight
 	hasInputs := len(block.Consumed)+len(block.Operations) > 0
 	if candidates[len(candidates)-1].kind == candidateCheckpoint ||
 		hasInputs && e.partition.schedule.prefersCheckpoint(&b.draft.Row, e.header.Timestamp) && !e.partition.hasUnexplainedGap() {

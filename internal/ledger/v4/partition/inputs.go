@@ -80,7 +80,10 @@ func describeEffect(executed v4.Executed) string {
 
 // checkParent reports a block that does not follow row.
 func checkParent(row *v4.Row, block *v4.Block) error {
-	if !block.IsUnopened() && (block.Height != row.Height+1 || block.Previous != row.BlockHash || block.PreviousBatch != row.BatchHeight) {
+	if block.IsUnopened() {
+		return nil
+	}
+	if block.Height != row.Height+1 || block.PreviousBatch != row.BatchHeight || block.Previous != v4.TruncateParentHash(block.Chain, row.BlockHash) {
 		return newBatchError("block %d does not follow block %d (%s) of batch %d", block.Height, row.Height, row.BlockHash, row.BatchHeight)
 	}
 	return nil
