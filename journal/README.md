@@ -34,6 +34,7 @@ An entry without a note applies to every protocol version. The code of versions 
 | [An independent review of version 4's storage and rejoin](version-4-storage-review.md) | Version 4 |
 | [Version 4 as the default](version-4-default.md) | Version 4 |
 | [Version 4 on 40 machines, again](version-4-second-measurement.md) | Version 4 |
+| [The hard cases on 40 machines](version-4-hard-cases.md) | Version 4 |
 | [Version 4 on 480 small machines](version-4-on-small-machines.md) | Version 4 |
 | [Version 4 on 40 machines](version-4-on-40-machines.md) | Superseded by the second measurement |
 | [Where a version 4 joiner's CPU time goes](version-4-joiner-cost.md) | Version 4 |
