@@ -13,8 +13,12 @@ import (
 // the same key and legs return the first one, whatever its ID. See Result.FirstID.
 type Idempotency = protocol.Idempotency
 
-// MaxIdempotencyLifetime is the longest time for which a key stays in use.
-const MaxIdempotencyLifetime = protocol.MaxIdempotencyLifetime
+const (
+	// DefaultIdempotencyLifetime is short enough for 1,800 keyed payments per second in each partition.
+	DefaultIdempotencyLifetime = time.Hour
+	// MaxIdempotencyLifetime is the longest time for which a key stays in use. A partition has room for 75 such keys per second.
+	MaxIdempotencyLifetime = protocol.MaxIdempotencyLifetime
+)
 
 var (
 	// ErrHoldNotOpen is the errors.Is target for a capture or void of a hold that has been captured or voided, or has expired.
@@ -23,9 +27,10 @@ var (
 	ErrUnknownHold = newSentinel(cairnv1.ErrorReason_ERROR_REASON_UNKNOWN_HOLD)
 )
 
-// NewIdempotency returns a value for Operation.Idempotency that keeps key in use for MaxIdempotencyLifetime.
+// NewIdempotency returns a value for Operation.Idempotency that keeps key in use for DefaultIdempotencyLifetime.
+// A repeat after that time pays again, so raise Lifetime if retries can take longer.
 func NewIdempotency(key string) *Idempotency {
-	return &Idempotency{Key: []byte(key), Lifetime: MaxIdempotencyLifetime}
+	return &Idempotency{Key: []byte(key), Lifetime: DefaultIdempotencyLifetime}
 }
 
 // NewFreeze returns an operation, for the controller to sign, after which chain declines its owner's operations and captures.

@@ -53,6 +53,12 @@ type Sender interface {
 	CheckQuota(operation *protocol.Operation, header *protocol.Header) error
 }
 
+// KeyedSender is a Sender with idempotency keys.
+type KeyedSender interface {
+	// IsKeyInUse reports whether operation is a repeat or a conflict, which sends no message.
+	IsKeyInUse(operation *protocol.Operation) bool
+}
+
 // SelfRoutingSender is a Sender of versions 1 to 3. There, a relay's payment via itself is a message to itself, which a later block forwards.
 type SelfRoutingSender interface {
 	// ListSelfRoutedRecipients returns the final recipients of those payments that the chain has sent and not yet forwarded.

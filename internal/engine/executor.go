@@ -172,6 +172,8 @@ type Status struct {
 	OutboxMessages uint64
 	// IdempotencyKeys counts the keys in use, from protocol version 4 on.
 	IdempotencyKeys uint64
+	// KeyBudgetShare is 1 at the size of those keys from which a chain with many gets no further one.
+	KeyBudgetShare float64
 	// RebuiltOutboxMessages counts the messages that Open rebuilt from checkpoints.
 	RebuiltOutboxMessages uint64
 	UncoveredChains       int

@@ -149,6 +149,7 @@ func collectLedger(sink metricSink, status *replica.Status) {
 	sink.add("queued_saves", "Checkpoints and savepoints that wait for the store.", float64(chains.QueuedSaves))
 	sink.add("savepoint_height", "Height of the latest durable savepoint.", float64(chains.SavepointHeight))
 	sink.add("idempotency_keys", "Idempotency keys in use.", float64(chains.IdempotencyKeys))
+	sink.add("idempotency_key_budget_ratio", "Share of the partition's budget that the idempotency keys use.", chains.KeyBudgetShare)
 	sink.add("outbox_messages", "Undelivered messages of the running chains.", float64(chains.OutboxMessages))
 	sink.add("rebuilt_outbox_messages", "Messages that the latest restore rebuilt from checkpoints.", float64(chains.RebuiltOutboxMessages))
 	sink.addAge("oldest_undelivered_age_seconds", "Age of the oldest message whose ack is overdue, or that has been parked for over a second.", delivery.OldestUndelivered)

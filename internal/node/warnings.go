@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"path/filepath"
@@ -36,12 +37,14 @@ const (
 	warningOpenFiles
 	warningProgressRecord
 	warningScrub
+	warningKeyBudget
 	warningKindCount
 )
 
 var warningNames = [warningKindCount]string{
 	health.WarningStorage, health.WarningResources, health.WarningDuplicateKey, health.WarningOutdatedPeers, "clock_step", health.WarningCertifiedTime, "nodes_file",
 	"credentials_file", "tls", "history_index", "history_store", "trace", "unhosted_data", "set_aside", "open_files", "progress_record", "scrub",
+	"key_budget",
 }
 
 // warningSet holds the current cause of each kind of warning. It is safe for concurrent use.
@@ -99,6 +102,11 @@ func (n *node) updateWarnings() {
 		n.logger.Debug("cannot extend the disk reserve", "error", err)
 	}
 	n.warnings.setWarning(warningResources, checkResources(set.directory, &n.tuning.Runtime))
+	var budgetErr error
+	for index, hosted := range n.listPartitions() {
+		budgetErr = errors.Join(budgetErr, health.CheckKeyBudget(n.partitionIDs[index], hosted.replica.Status().Ledger.KeyBudgetShare))
+	}
+	n.warnings.setWarning(warningKeyBudget, budgetErr)
 	peers := set.transport.Status()
 	n.warnings.setWarning(warningDuplicateKey, newPeerError("duplicate key: two live processes use the key of", peers.DuplicateKeys))
 	n.warnings.setWarning(warningOutdatedPeers, newPeerError(

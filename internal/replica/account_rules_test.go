@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
@@ -23,6 +25,22 @@ func TestIdempotencyKeyIsRefusedBeforeVersion4(t *testing.T) {
 	err := c.nodes[0].submitOperation(c.newKeyedTransfer()).Err
 	require.ErrorIs(t, err, ErrInvalidOperation)
 	require.ErrorContains(t, err, "an idempotency key needs protocol version 4")
+}
+
+func TestVersion4ReturnsTheFirstPaymentToARepeatForACongestedRecipient(t *testing.T) {
+	c := launchCluster(t, nil, withLargeBalances)
+	n, first := c.nodes[0], c.newKeyedTransfer()
+	c.stopChain(2, c.nodes...)
+	c.RunFor(3 * time.Second)
+	require.NoError(t, n.submitOperation(first).Err)
+	require.NoError(t, n.submitOperation(c.newPayroll(0, slices.Repeat([]protocol.ChainID{2}, v4.CongestionThreshold))).Err)
+	c.waitUntil("parked messages", func() bool { return n.ledger.Status().OutboxMessages == 0 })
+	require.ErrorIs(t, n.submitOperation(c.newTransfer(1, 2, 0)).Err, engine.ErrBackpressure)
+
+	repeat := n.submitOperation(c.newKeyedTransfer())
+	require.NoError(t, repeat.Err)
+	require.Equal(t, protocol.ResultRepeated, repeat.Outcome.Result)
+	require.Equal(t, first.ID, repeat.Outcome.FirstID)
 }
 
 func TestVersion4CallsAHoldEndedOnlyOnceItCannotBeCreated(t *testing.T) {

@@ -64,12 +64,12 @@ var accountRuleMutations = []mutation{
 	},
 	{
 		"a restore does not index the idempotency keys",
-		Substitution{idempotencyDirectory, `t\.indexEntries\(t\.iterateEntries, int\(root\.Count\)\)`, ``},
+		Substitution{idempotencyDirectory, `t\.index\.addGroup\(&group\)`, `_ = group`},
 		partitionDirectory, "TestKeyReturnsTheFirstPaymentUntilItExpiresOnAnIdleChain", `invalid batch`,
 	},
 	{
 		"a key pays twice in one block",
-		Substitution{idempotencyDirectory, `c\.uses\[v4\.ComputeKeyID\(operation\)\] = v4\.NewKeyUse\(operation\)`, ``},
+		Substitution{idempotencyDirectory, `c\.uses\[use\.KeyID\] = use`, `_ = use`},
 		partitionDirectory, "TestVoterRejectsABodyThatBreaksAnAccountRule", `key of the same block`,
 	},
 	{

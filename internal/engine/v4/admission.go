@@ -50,10 +50,15 @@ func (a *admission) ReadSender(id protocol.ChainID) (engine.Sender, error) {
 // CheckBackpressure implements engine.Admission. Only the certified congestion matters, and not the sender's own backlog.
 func (a *admission) CheckBackpressure(admitted engine.Sender, operation *protocol.Operation, _ uint64) error {
 	s := admitted.(*sender)
-	if err := a.filter.CheckOperation(a.state.partition, operation, s.details.Subscribers, s.draft.ListPayout(s, operation)); err != nil {
+	err := a.filter.CheckOperation(a.state.partition, operation, s.details.Subscribers, s.draft.ListPayout(s, operation))
+	if err != nil && !s.IsKeyInUse(operation) {
 		return &translatedError{err, engine.ErrBackpressure}
 	}
 	return nil
+}
+
+func (s *sender) IsKeyInUse(operation *protocol.Operation) bool {
+	return s.state.partition.Keys().IsKeyInUse(operation, s.timestamp)
 }
 
 func (s *sender) GetDetails(protocol.ChainID) *account.Details { return s.details }

@@ -106,7 +106,9 @@ func (x *Executor) Status() engine.Status {
 	}
 	if !x.IsReplaying() {
 		status.ChainCount, status.OutboxMessages = uint64(x.partition.CountChains()), x.countUndelivered()
-		status.UncoveredChains, status.IdempotencyKeys = x.partition.CountUncovered(), x.partition.State().Keys.Count
+		status.UncoveredChains = x.partition.CountUncovered()
+		status.IdempotencyKeys = x.partition.Keys().CountKeys()
+		status.KeyBudgetShare = x.partition.Keys().MeasureBudgetShare()
 		status.OldestUncovered, _ = x.FindOldestUncovered(nil)
 	}
 	status.LoadedChains = int(status.ChainCount)

@@ -69,7 +69,7 @@ type Profile struct {
 func DefaultProfile() Profile {
 	return Profile{
 		Seed: uint64(rand.Uint32()), Skew: 1.1, RelayShare: 0.1, BurstFactor: 3, ShardCount: 1,
-		AccountMix: AccountMix{KeyLifetime: client.MaxIdempotencyLifetime},
+		AccountMix: AccountMix{KeyLifetime: client.DefaultIdempotencyLifetime},
 	}
 }
 

@@ -79,7 +79,7 @@ func (m *version4Model) applyBatch(batch *v4.Batch) {
 	}
 	m.finishStreams(batch.Outgoing)
 	if m.hasFullModel {
-		m.keys.finishBatch(m.header.Timestamp)
+		m.keys.finishBatch(m.header)
 		m.checkHeader()
 	}
 }

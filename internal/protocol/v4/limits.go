@@ -23,13 +23,15 @@ const (
 	ShortDigestBytes = 24
 	// WeakDigestBytes is that size in protocol versions 1 and 2.
 	WeakDigestBytes = 8
-	// KeyBudget bounds the idempotency keys of a partition at the start of a batch that adds one.
-	KeyBudget = 1 << 22
-	// ReservedKeys of KeyBudget are only for chains with fewer than MinKeyShare, so that a few chains cannot use all of it.
-	ReservedKeys = KeyBudget / 4
-	MinKeyShare  = 16
-	// MaxBatchKeyRemovals bounds the expired idempotency keys that one batch removes.
-	MaxBatchKeyRemovals = 1 << 14
+	// KeyBudgetBytes bounds the map of a partition's idempotency keys at the start of a batch that adds one.
+	KeyBudgetBytes = 320 << 20
+	// SharedKeyBytes is that bound for a chain with at least MinKeyShare keys, so that a few chains cannot use the whole budget.
+	SharedKeyBytes = 288 << 20
+	MinKeyShare    = 16
+	// MaxGroupKeys bounds the keys in one entry of that map, and so the time of a lookup.
+	MaxGroupKeys = 64
+	// BatchKeyRemovalBytes of the values of expired entries end the removals of one batch.
+	BatchKeyRemovalBytes = 1 << 20
 	// ConvertedSegmentOutcomes bounds a segment with outcomes from before version 4.
 	ConvertedSegmentOutcomes = 4096
 

@@ -122,7 +122,7 @@ func (p *Pool) checkAdmission(offered *entry, sender engine.Sender, pending chai
 	offered.messageCount = len(recipients)
 	backlog := sender.CountUndelivered() + uint64(pending.messageCount)
 	if offered.source == p.clients {
-		if err := p.checkQueueDelay(offered, recipients, int(backlog)+len(recipients)); err != nil {
+		if err := p.checkQueueDelay(offered, sender, recipients, int(backlog)+len(recipients)); err != nil {
 			return err
 		}
 	}

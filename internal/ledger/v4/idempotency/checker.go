@@ -37,18 +37,18 @@ func (c *Checker) CheckKey(operation *protocol.Operation, liveKeyLimit uint64) (
 		return protocol.ResultRepeated, first.OperationID
 	case found:
 		return protocol.ResultKeyConflict, first.OperationID
-	case chainCount >= liveKeyLimit || !hasBudget(c.table.entries.Count(), chainCount):
+	case chainCount >= liveKeyLimit || !hasBudget(c.table.entries.Bytes(), chainCount):
 		return protocol.ResultQuotaExceeded, firstID
 	}
 	return protocol.ResultApplied, firstID
 }
 
-// hasBudget reports whether a partition with partitionCount keys has room for another of a chain with chainCount.
-func hasBudget(partitionCount, chainCount uint64) bool {
+// hasBudget reports whether a partition with keyBytes of keys has room for another of a chain with chainCount.
+func hasBudget(keyBytes, chainCount uint64) bool {
 	if chainCount < v4.MinKeyShare {
-		return partitionCount < v4.KeyBudget
+		return keyBytes < v4.KeyBudgetBytes
 	}
-	return partitionCount < v4.KeyBudget-v4.ReservedKeys
+	return keyBytes < v4.SharedKeyBytes
 }
 
 // UseKey records the key of an applied operation for the later calls of CheckKey.
@@ -56,6 +56,7 @@ func (c *Checker) UseKey(operation *protocol.Operation) {
 	if c.uses == nil {
 		c.uses, c.counts = map[v4.KeyID]v4.KeyUse{}, map[protocol.ChainID]uint32{}
 	}
-	c.uses[v4.ComputeKeyID(operation)] = v4.NewKeyUse(operation)
+	use := v4.NewKeyUse(operation)
+	c.uses[use.KeyID] = use
 	c.counts[operation.Chain]++
 }

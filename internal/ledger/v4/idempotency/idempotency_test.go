@@ -2,9 +2,9 @@ package idempotency
 
 import (
 	"encoding/binary"
-	"math"
 	"math/rand/v2"
 	"runtime"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,7 +16,13 @@ import (
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 )
 
-const start = protocoltest.GenesisTime
+const (
+	start = protocoltest.GenesisTime
+	// minUseBytes is the size of a key of a chain below 128 whose ID has the time of the preceding one.
+	minUseBytes = 40
+)
+
+var nextHeight atomic.Uint64
 
 type memoryPages map[merkle.Hash][]byte
 
@@ -47,7 +53,7 @@ func newKeyedTransfer(chain protocol.ChainID, number int, now protocol.Timestamp
 
 func commitBatch(table *Table, now protocol.Timestamp, operations ...*protocol.Operation) {
 	var update Update
-	update.Start(table, now)
+	update.Start(table, protocol.BatchHeight(nextHeight.Add(1)), now)
 	for _, operation := range operations {
 		update.AddKey(operation)
 	}
@@ -65,7 +71,7 @@ func checkKey(table *Table, operation *protocol.Operation, now protocol.Timestam
 func TestKeyIsUsedAgainBeforeItsExpiredEntryIsRemoved(t *testing.T) {
 	table := openTable(t, merkle.Ref{}, nil)
 	operations := []*protocol.Operation{newKeyedTransfer(7, 0, start, time.Minute)}
-	for number := range v4.MaxBatchKeyRemovals {
+	for number := range v4.BatchKeyRemovalBytes/minUseBytes + 1 {
 		operations = append(operations, newKeyedTransfer(8, number, start, time.Second))
 	}
 	commitBatch(table, start, operations...)
@@ -76,7 +82,7 @@ func TestKeyIsUsedAgainBeforeItsExpiredEntryIsRemoved(t *testing.T) {
 	result, _ = checkKey(table, second, now)
 	require.Equal(t, protocol.ResultApplied, result)
 	commitBatch(table, now, second)
-	require.EqualValues(t, 2, table.Map().Count())
+	require.EqualValues(t, 2, table.CountKeys())
 
 	for _, each := range []*Table{openTable(t, table.Map().Root(), savePages(t, table)), table} {
 		commitBatch(each, now+1)
@@ -92,23 +98,31 @@ func TestKeyIsUsedAgainBeforeItsExpiredEntryIsRemoved(t *testing.T) {
 	}
 }
 
-// The index grows, shrinks, and passes the time at which the low 32 bits of an expiry wrap.
+// The index grows and shrinks, and groups of every size enter and leave it.
 func TestRandomKeysMatchAMap(t *testing.T) {
 	const keyCount = 3000
 	random, table := rand.New(rand.NewPCG(1, 2)), openTable(t, merkle.Ref{}, nil)
-	expiries, now := map[int]protocol.Timestamp{}, start|math.MaxUint32-10_000
+	expiries, now := map[int]protocol.Timestamp{}, start
+	firstIDs := map[int]protocol.OperationID{}
 	for step := range 400 {
 		var operations []*protocol.Operation
 		for _, number := range random.Perm(keyCount)[:random.IntN(1+step%100*4)] {
-			operation := newKeyedTransfer(7, number, now, time.Duration(1+random.IntN(1000))*time.Millisecond)
-			result, _ := checkKey(table, operation, now)
+			operation := newKeyedTransfer(7, number, now, time.Duration(1+random.IntN(1+step%7))*time.Second/5)
+			operation.ID = protocol.ComposeOperationID(now+protocol.Timestamp(random.IntN(2000)-1000), [16]byte{7: byte(step), 15: byte(number)})
+			result, firstID := checkKey(table, operation, now)
 			require.Equal(t, now < expiries[number], result == protocol.ResultRepeated, "key %d in step %d", number, step)
 			if result == protocol.ResultApplied {
 				operations, expiries[number] = append(operations, operation), now.Add(operation.Idempotency.Lifetime)
+				firstIDs[number] = operation.ID
+			} else {
+				require.Equal(t, firstIDs[number], firstID)
 			}
 		}
 		commitBatch(table, now, operations...)
-		require.EqualValues(t, table.Map().Count(), table.index.count)
+		require.EqualValues(t, table.counts[7], table.CountKeys())
+		if step%37 == 0 {
+			table = openTable(t, table.Map().Root(), savePages(t, table))
+		}
 		now += protocol.Timestamp(random.IntN(100))
 	}
 }
@@ -131,27 +145,26 @@ func TestRepeatOfAHoldMayHaveAnotherDeadlineButNoOtherResolver(t *testing.T) {
 	}
 }
 
-func TestLastQuarterOfTheBudgetIsForChainsWithFewKeys(t *testing.T) {
-	const shared = v4.KeyBudget - v4.ReservedKeys
-	require.True(t, hasBudget(shared-1, protocol.DefaultLiveKeys))
-	require.False(t, hasBudget(shared, v4.MinKeyShare))
-	require.True(t, hasBudget(v4.KeyBudget-1, v4.MinKeyShare-1))
-	require.False(t, hasBudget(v4.KeyBudget, 0))
+func TestEndOfTheBudgetIsForChainsWithFewKeys(t *testing.T) {
+	require.True(t, hasBudget(v4.SharedKeyBytes-1, protocol.DefaultLiveKeys))
+	require.False(t, hasBudget(v4.SharedKeyBytes, v4.MinKeyShare))
+	require.True(t, hasBudget(v4.KeyBudgetBytes-1, v4.MinKeyShare-1))
+	require.False(t, hasBudget(v4.KeyBudgetBytes, 0))
 }
 
-// BenchmarkFullTable fills a partition's budget with batches of 25 keys, and opens it again. Run it with -benchtime 1x.
-func BenchmarkFullTable(b *testing.B) {
-	const batchKeyCount = 25
-	table, now := openTable(b, merkle.Ref{}, nil), start
+// fillTable adds keys of chainCount chains with a lifetime of an hour, 10 in each batch, until isFull.
+func fillTable(t testing.TB, chainCount int, isFull func(*Table) bool) *Table {
+	table, random := openTable(t, merkle.Ref{}, nil), rand.New(rand.NewPCG(1, 2))
 	var checker Checker
 	var update Update
-	for number := 0; number < v4.KeyBudget; now += 20 {
+	for height, now := protocol.BatchHeight(1), start; !isFull(table); height, now = height+1, now+5 {
 		checker.Reset(table, now)
-		update.Start(table, now)
-		for end := number + batchKeyCount; number < end; number++ {
-			operation := newKeyedTransfer(protocol.ChainID(number%1_000_000), number, now, protocol.MaxIdempotencyLifetime)
+		update.Start(table, height, now)
+		for index := range 10 {
+			idTime := now - protocol.Timestamp(random.IntN(50))
+			operation := newKeyedTransfer(protocol.ChainID(random.IntN(chainCount)), 10*int(height)+index, idTime, time.Hour)
 			if result, _ := checker.CheckKey(operation, protocol.DefaultLiveKeys); result != protocol.ResultApplied {
-				b.Fatalf("key %d has the result %s", number, result)
+				t.Fatalf("a key of batch %d has the result %s", height, result)
 			}
 			checker.UseKey(operation)
 			update.AddKey(operation)
@@ -159,16 +172,30 @@ func BenchmarkFullTable(b *testing.B) {
 		update.Finish()
 		table.Commit(&update)
 	}
-	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/v4.KeyBudget, "ns/key")
+	return table
+}
+
+// The documentation and the client's default lifetime rely on this rate.
+func TestBudgetHoldsAnHourOf1800KeysPerSecond(t *testing.T) {
+	const sampleSeconds = 10
+	table := fillTable(t, 250_000, func(table *Table) bool { return table.CountKeys() >= 1800*sampleSeconds })
+	require.Less(t, table.MeasureBudgetShare()*time.Hour.Seconds()/sampleSeconds, 1.0)
+}
+
+// BenchmarkFullTable fills a partition's budget, and opens it again. Run it with -benchtime 1x.
+func BenchmarkFullTable(b *testing.B) {
+	table := fillTable(b, 125_000, func(table *Table) bool { return table.MeasureBudgetShare() >= 1 })
+	keyCount := float64(table.CountKeys())
+	b.ReportMetric(keyCount, "keys")
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/keyCount, "ns/key")
 	root, pages := table.Map().Root(), savePages(b, table)
-	b.ReportMetric(float64(root.Bytes)/float64(root.Count), "stored-bytes/key")
-	b.ReportMetric(float64(len(pages)), "pages")
+	b.ReportMetric(float64(root.Bytes)/keyCount, "stored-bytes/key")
 	openStart := time.Now()
 	opened := openTable(b, root, pages)
 	b.ReportMetric(time.Since(openStart).Seconds(), "open-s")
 	runtime.GC()
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
-	b.ReportMetric(float64(memory.HeapAlloc)/float64(opened.Map().Count()), "memory-bytes/key")
+	b.ReportMetric(float64(memory.HeapAlloc)/keyCount, "memory-bytes/key")
 	runtime.KeepAlive(opened)
 }

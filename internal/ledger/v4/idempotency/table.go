@@ -7,29 +7,23 @@ package idempotency
 
 import (
 	"fmt"
-	"iter"
-	"slices"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 )
 
+// typicalKeyBytes sizes the index of a stored map. The index grows if the keys are smaller.
+const typicalKeyBytes = 43
+
 // Table is the keys after a certified batch, all in memory. Commit must not overlap any other use of it.
 type Table struct {
-	// entries maps a v4.KeyPosition to its v4.KeyUse. It has every page in memory, so no use of it can fail.
+	// entries holds each v4.KeyGroup. It has every page in memory, so no use of it can fail.
 	entries merkle.Map
-	// index has a slot for each of entries. A key has several if it was used again before a batch had room to remove it.
-	index expiryIndex
-	// counts has the number of entries of each chain that has any.
+	// index has each use of entries. A key has several if it was used again before a batch had room to remove it.
+	index groupIndex
+	// counts has the number of uses of each chain that has any.
 	counts map[protocol.ChainID]uint32
-}
-
-// entry is what the indexes of a Table need of a map entry.
-type entry struct {
-	v4.KeyPosition
-	chain protocol.ChainID
 }
 
 // Open reads and verifies every page of the map with root. The error is that of a page.
@@ -38,25 +32,35 @@ func Open(root merkle.Ref, pages merkle.PageSource) (*Table, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the idempotency keys: %w", err)
 	}
-	t := &Table{entries: entries, index: newExpiryIndex(), counts: map[protocol.ChainID]uint32{}}
-	t.indexEntries(t.iterateEntries, int(root.Count))
+	t := &Table{entries: entries, index: newGroupIndex(int(root.Bytes / typicalKeyBytes)), counts: map[protocol.ChainID]uint32{}}
+	counted := make(chan struct{})
+	go func() {
+		defer close(counted)
+		for group := range t.iterateGroups {
+			t.countUses(&group)
+		}
+	}()
+	for group := range t.iterateGroups {
+		t.index.addGroup(&group)
+	}
+	<-counted
 	return t, nil
 }
 
 // Map returns the current version of the map, which is hashed and immutable.
 func (t *Table) Map() merkle.Map { return t.entries }
 
-// iterateEntries yields the entries in the order of their expiry.
-func (t *Table) iterateEntries(yield func(entry) bool) {
-	assertInMemory(t.entries.Iterate(nil, func(key, value []byte) bool {
-		chain, _ := codec.DecodeUvarint(value)
-		return yield(entry{v4.ParseKeyPosition(key), protocol.ChainID(chain)})
-	}))
-}
+// CountKeys returns the number of uses that the map has.
+func (t *Table) CountKeys() uint64 { return uint64(t.index.count) }
 
-func decodeUse(value []byte) (use v4.KeyUse) {
-	use.Decode(codec.NewReader(value))
-	return use
+// MeasureBudgetShare returns the size of the map as a share of v4.SharedKeyBytes.
+func (t *Table) MeasureBudgetShare() float64 { return float64(t.entries.Bytes()) / v4.SharedKeyBytes }
+
+// iterateGroups yields the groups in the order of their expiry.
+func (t *Table) iterateGroups(yield func(v4.KeyGroup) bool) {
+	assertInMemory(t.entries.Iterate(nil, func(key, value []byte) bool {
+		return yield(v4.KeyGroup{Position: v4.KeyGroupPosition(key), Value: value})
+	}))
 }
 
 func assertInMemory(err error) {
@@ -65,40 +69,54 @@ func assertInMemory(err error) {
 	}
 }
 
-// findUse returns the use of a key that has not expired at batch time now.
-func (t *Table) findUse(id v4.KeyID, now protocol.Timestamp) (use v4.KeyUse, found bool) {
-	found = t.index.hasMatch(id, now, func(expiry protocol.Timestamp) bool {
-		position := v4.KeyPosition{Expiry: expiry, ID: id}
-		value, isPresent, err := t.entries.Get(position.AppendTo(make([]byte, 0, merkle.MaxKeySize)))
-		if assertInMemory(err); isPresent {
-			use = decodeUse(value)
-		}
-		return isPresent
-	})
-	return use, found
+// IsKeyInUse reports whether operation is a repeat or a conflict in the next batch, at time now, and so sends no message.
+func (t *Table) IsKeyInUse(operation *protocol.Operation, now protocol.Timestamp) (found bool) {
+	if operation.Idempotency != nil {
+		_, found = t.findUse(v4.ComputeKeyID(operation), now)
+	}
+	return found
 }
 
-// indexEntries inserts the slots of count entries in a pass of their own, in which their cache misses overlap.
-func (t *Table) indexEntries(entries iter.Seq[entry], count int) {
-	slots := make([]slot, 0, count)
-	for added := range entries {
-		slots = append(slots, t.index.computeSlot(added.KeyPosition))
-		t.counts[added.chain]++
+// findUse returns the use of a key that has not expired at batch time now.
+func (t *Table) findUse(id v4.KeyID, now protocol.Timestamp) (_ v4.KeyUse, found bool) {
+	for position := range t.index.iterateCandidates(id) {
+		if position.Expiry() <= now {
+			continue
+		}
+		value, _, err := t.entries.Get(position[:])
+		assertInMemory(err)
+		group := v4.KeyGroup{Position: *position, Value: value}
+		for use := range group.IterateUses {
+			if use.KeyID == id {
+				return *use, true
+			}
+		}
 	}
-	t.index.insertSlots(slots)
+	return v4.KeyUse{}, false
+}
+
+func (t *Table) countUses(group *v4.KeyGroup) {
+	for use := range group.IterateUses {
+		t.counts[use.Chain]++
+	}
 }
 
 // Commit applies a finished update of the current version of t.
 func (t *Table) Commit(update *Update) {
-	if len(update.removed)+len(update.added) == 0 {
-		return
-	}
-	for _, removed := range update.removed {
-		t.index.removeSlot(t.index.computeSlot(removed.KeyPosition))
-		if t.counts[removed.chain]--; t.counts[removed.chain] == 0 {
-			delete(t.counts, removed.chain)
+	for index := range update.removed {
+		group := &update.removed[index]
+		t.index.removeGroup(group)
+		for use := range group.IterateUses {
+			if t.counts[use.Chain]--; t.counts[use.Chain] == 0 {
+				delete(t.counts, use.Chain)
+			}
 		}
 	}
-	t.indexEntries(slices.Values(update.added), len(update.added))
-	t.entries = update.entries
+	for index := range update.added {
+		t.index.addGroup(&update.added[index])
+		t.countUses(&update.added[index])
+	}
+	if len(update.removed)+len(update.added) > 0 {
+		t.entries = update.entries
+	}
 }

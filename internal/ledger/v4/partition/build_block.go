@@ -45,13 +45,15 @@ func (b *blockBuilder) reset(parent *builder) {
 
 // isRefused reports whether backpressure or Input.StreamRoom refuses the messages that operation's own fields determine.
 // Such an operation takes no part of the batch, even as declined, so that it cannot displace the operations of other payers.
+// A repeat sends nothing, and its payer needs the first ID most while that payment is delayed.
 func (b *blockBuilder) isRefused(e *Execution, operation *protocol.Operation) bool {
 	if !e.backpressure.hasLimits && len(operation.Legs) <= 1 {
 		return false
 	}
 	applied := v4.Executed{Operation: *operation, Result: protocol.ResultApplied}
 	b.outgoing = applied.AppendOutgoing(b.outgoing[:0], 0)
-	return e.backpressure.checkMessages(b.outgoing) != nil || !b.hasStreamRoom(&e.backpressure)
+	lacksRoom := e.backpressure.checkMessages(b.outgoing) != nil || !b.hasStreamRoom(&e.backpressure)
+	return lacksRoom && !e.partition.keys.IsKeyInUse(operation, e.header.Timestamp)
 }
 
 // buildBlock completes block, which has only its chain. It leaves it without inputs if none can apply.

@@ -76,7 +76,7 @@ func (e *Execution) startBatch(p *Partition, header *protocol.Header, epoch *pro
 	e.inbox.Reset(p.inbox, header.Timestamp)
 	e.outcomes.Start(p.outcomes, v4.SegmentHeader{Height: header.Height, Timestamp: header.Timestamp},
 		v4.ComputeCoveredFrom(&network.Parameters, header.Timestamp))
-	e.keys.Start(p.keys, header.Timestamp)
+	e.keys.Start(p.keys, header.Height, header.Timestamp)
 	e.verifier.context = account.Context{Network: network, Epoch: epoch, Timestamp: header.Timestamp, Source: &p.chains, Keys: &e.keyChecker}
 	e.verifier.isCertified = false
 	if err := e.applyAcks(acks); err != nil {
