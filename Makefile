@@ -19,7 +19,7 @@ PYTHON_TOOLS := bin/tools/python
 # Each script of a known bug gets three cores.
 KNOWN_BUG_JOBS ?= $(shell echo $$(($(CORES) < 6 ? 1 : $(CORES) / 3)))
 
-.PHONY: build release test test-unit test-process test-process-disk test-process-memory lint fuzz known-bugs mutations model generate clean
+.PHONY: build release test test-unit test-process test-process-disk test-process-memory lint fuzz known-bugs record mutations model generate clean
 
 build:
 	CGO_ENABLED=0 $(GO) build -trimpath -ldflags "-X github.com/corvane-pay/cairn/internal/version.release=$(VERSION)" -o "$(BINARY)" ./cmd/cairn
@@ -59,8 +59,15 @@ fuzz:
 # Lints the scripts of the open bugs, and requires that each still shows its bug. They need root, Python 3.11, minio and strace.
 # KNOWN_BUGS is a regular expression that selects scripts, such as api/stale.
 known-bugs: $(PYTHON_TOOLS)/requirements.txt
-	$(PYTHON_TOOLS)/bin/ruff check --no-cache test/knownbugs
+	$(PYTHON_TOOLS)/bin/ruff check --no-cache test/knownbugs test/record
 	$(GO) test -v -count=1 -parallel $(KNOWN_BUG_JOBS) -timeout 0 ./test/knownbugs -knownbugs.python $(abspath $(PYTHON_TOOLS))/bin/python -run "StillShows/$(KNOWN_BUGS)"
+
+# Records what clients send and receive under every fault, and checks it against the guarantees. Each of the three runs takes 2 to 3 minutes.
+record: SEED := $(shell date +%s)
+record: build $(PYTHON_TOOLS)/requirements.txt
+	$(PYTHON_TOOLS)/bin/ruff check --no-cache test/record
+	for flags in "--topology small --falsify" "--topology sharded" "--topology seven --upgrade"; do \
+		$(PYTHON_TOOLS)/bin/python -B test/record/check_promises.py --binary $(abspath $(BINARY)) --seed $(SEED) $$flags || exit; done
 
 $(PYTHON_TOOLS)/requirements.txt: test/knownbugs/requirements.txt
 	python3 -m venv $(PYTHON_TOOLS)

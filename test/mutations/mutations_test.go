@@ -25,7 +25,7 @@ type mutation struct {
 }
 
 func TestEachMutationMatchesTheSource(t *testing.T) {
-	for _, m := range slices.Concat(mutations, version4Mutations, accountRuleMutations) {
+	for _, m := range listMutations() {
 		t.Run(m.name, func(t *testing.T) {
 			overlay := NewOverlay(t)
 			overlay.ApplySubstitution(m.substitution)
@@ -42,7 +42,7 @@ func TestEachMutationFailsItsTest(t *testing.T) {
 		t.Skip("needs -mutations.run, which \"make mutations\" sets")
 	}
 	temporaryDirectory := t.TempDir()
-	for _, m := range slices.Concat(mutations, version4Mutations, accountRuleMutations) {
+	for _, m := range listMutations() {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
 			overlay := NewOverlay(t)
