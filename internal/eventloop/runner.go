@@ -7,28 +7,28 @@ import (
 	"time"
 )
 
-// Runner is the production Loop: one goroutine and the node's clock.
+// Runner is the production Loop. Its tasks run on one helper goroutine at a time, and need not stay on the same.
+// A helper that finishes offloaded work while no task runs continues with the tasks, which saves waking a thread.
 type Runner struct {
-	now     func() time.Time
-	mutex   sync.Mutex
-	queue   []func()
-	wakeup  chan struct{}
-	stopped atomic.Bool
+	now   func() time.Time
+	mutex sync.Mutex
+	queue []func()
+	// isRunning reports that a helper is in runTasks or about to call it. That helper owns spareQueue.
+	isRunning  bool
+	spareQueue []func()
+	stopped    atomic.Bool
 	// idleHelpers passes work to a goroutine that has finished its previous work.
 	idleHelpers chan func()
-	// active counts the loop's goroutine and the helpers.
-	active sync.WaitGroup
+	helpers     sync.WaitGroup
 
 	busyNanoseconds atomic.Int64
 	limiter         Limiter
 	isUrgent        atomic.Bool
 }
 
-// NewRunner starts a loop. The caller must call Stop.
+// NewRunner returns a running loop. The caller must call Stop.
 func NewRunner(limiter Limiter, now func() time.Time) *Runner {
-	r := &Runner{now: now, limiter: limiter, wakeup: make(chan struct{}, 1), idleHelpers: make(chan func())}
-	r.active.Go(r.runTasks)
-	return r
+	return &Runner{now: now, limiter: limiter, idleHelpers: make(chan func())}
 }
 
 // Stop discards the queued tasks, and waits for the running one and for offloaded
@@ -36,11 +36,10 @@ func NewRunner(limiter Limiter, now func() time.Time) *Runner {
 func (r *Runner) Stop() {
 	r.mutex.Lock()
 	if !r.stopped.Swap(true) {
-		close(r.wakeup)
 		close(r.idleHelpers)
 	}
 	r.mutex.Unlock()
-	r.active.Wait()
+	r.helpers.Wait()
 }
 
 // BusyTime returns the total time that the loop has spent in tasks.
@@ -54,16 +53,21 @@ func (r *Runner) Now() time.Time { return r.now() }
 
 // Post implements Loop.
 func (r *Runner) Post(task func()) {
+	if r.queueTask(task) {
+		r.startWork(r.runTasks)
+	}
+}
+
+// queueTask reports whether the caller must see to a call of runTasks.
+func (r *Runner) queueTask(task func()) (wasIdle bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.stopped.Load() {
-		return
+		return false
 	}
 	r.queue = append(r.queue, task)
-	if len(r.queue) == 1 {
-		// The channel is empty: runTasks receives from it before it empties the queue.
-		r.wakeup <- struct{}{}
-	}
+	wasIdle, r.isRunning = !r.isRunning, true
+	return wasIdle
 }
 
 // Schedule implements Loop.
@@ -86,7 +90,9 @@ func (r *Runner) Schedule(delay time.Duration, task func()) (cancel func()) {
 func (r *Runner) Offload(work, done func()) {
 	r.startWork(func() {
 		work()
-		r.Post(done)
+		if r.queueTask(done) {
+			r.runTasks()
+		}
 	})
 }
 
@@ -101,7 +107,7 @@ func (r *Runner) startWork(work func()) bool {
 	select {
 	case r.idleHelpers <- work:
 	default:
-		r.active.Go(func() {
+		r.helpers.Go(func() {
 			work()
 			for next := range r.idleHelpers {
 				next()
@@ -142,12 +148,9 @@ func (r *Runner) RunParallel(count int, work func(index int)) {
 	remaining.Wait()
 }
 
+// runTasks returns once the queue is empty.
 func (r *Runner) runTasks() {
-	var tasks []func()
-	for range r.wakeup {
-		r.mutex.Lock()
-		tasks, r.queue = r.queue, tasks[:0]
-		r.mutex.Unlock()
+	for tasks := r.takeTasks(); len(tasks) > 0; tasks = r.takeTasks() {
 		start := time.Now()
 		for index, task := range tasks {
 			if r.stopped.Load() {
@@ -158,4 +161,13 @@ func (r *Runner) runTasks() {
 		}
 		r.busyNanoseconds.Add(int64(time.Since(start)))
 	}
+}
+
+// takeTasks empties the queue. Its result is valid until the next call.
+func (r *Runner) takeTasks() []func() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.spareQueue, r.queue = r.queue, r.spareQueue[:0]
+	r.isRunning = len(r.spareQueue) > 0
+	return r.spareQueue
 }
