@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"slices"
+
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 )
@@ -87,6 +89,8 @@ type Certificate struct {
 
 // AppendTo implements codec.Encoder.
 func (c *Certificate) AppendTo(buffer []byte) []byte {
+	const typicalHeaderBytes, typicalVoteBytes = 448, 66
+	buffer = slices.Grow(buffer, typicalHeaderBytes+typicalVoteBytes*len(c.Votes))
 	buffer = append(codec.AppendUvarint(c.Header.AppendTo(buffer), c.Round), byte(c.Phase))
 	return codec.AppendList(buffer, c.Votes)
 }

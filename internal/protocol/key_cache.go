@@ -1,17 +1,19 @@
 package protocol
 
 import (
+	"encoding/binary"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
+
+	"github.com/corvane-pay/cairn/internal/cpucache"
 )
 
 const (
-	keyCacheShardCount = 256
-	// keyCacheEntryBytes estimates an entry with its index and the unused capacity of both.
-	keyCacheEntryBytes = 288
+	keyCachePageEntries = 256
+	// keyCacheEntryBytes estimates an entry with its index and the unused capacity of that.
+	keyCacheEntryBytes = 240
 )
 
 // ownerKeys is empty until SetKeyCacheBytes gives it a budget.
@@ -21,17 +23,14 @@ var ownerKeys keyCache
 // A lower budget evicts nothing.
 func SetKeyCacheBytes(budgetBytes int64) { ownerKeys.setBudget(budgetBytes) }
 
-// keyCache saves the square root that decompressing a key takes. It holds no pointers for the
-// garbage collector to follow, and replaces entries at random. It is safe for concurrent use.
+// keyCache saves the square root that decompressing a key takes. Its entries hold no pointers for the
+// garbage collector to follow, and are replaced at random. It is safe for concurrent use.
 type keyCache struct {
-	shardCapacity atomic.Int64
-	shards        [keyCacheShardCount]keyCacheShard
-}
-
-type keyCacheShard struct {
-	mutex   sync.Mutex
-	indexes map[PublicKey]int32
-	entries []keyCacheEntry
+	mutex sync.RWMutex
+	// indexes maps the getKeyPrefix of each entry to its index. Keys with one prefix replace each other.
+	indexes  cpucache.Map[uint64, int32]
+	pages    [][]keyCacheEntry
+	capacity int
 }
 
 type keyCacheEntry struct {
@@ -39,40 +38,74 @@ type keyCacheEntry struct {
 	point curve.EdwardsPoint
 }
 
+func getKeyPrefix(key *PublicKey) uint64 { return binary.LittleEndian.Uint64(key[:]) }
+
 func (c *keyCache) setBudget(budgetBytes int64) {
-	c.shardCapacity.Store(budgetBytes / keyCacheEntryBytes / keyCacheShardCount)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.capacity = int(budgetBytes / keyCacheEntryBytes)
 }
 
-// decompressKey sets point to key, and reports whether key encodes a point of the curve.
-func (c *keyCache) decompressKey(point *curve.EdwardsPoint, key PublicKey) bool {
-	shard := &c.shards[key[0]]
-	shard.mutex.Lock()
-	defer shard.mutex.Unlock()
-	if index, isCached := shard.indexes[key]; isCached {
-		*point = shard.entries[index].point
+func (c *keyCache) getEntry(index int32) *keyCacheEntry {
+	return &c.pages[index/keyCachePageEntries][index%keyCachePageEntries]
+}
+
+// decompressKeys sets each of points to the key at its index, and reports whether all keys encode points of the curve.
+func (c *keyCache) decompressKeys(points []*curve.EdwardsPoint, keys []PublicKey) bool {
+	missing := c.copyCachedPoints(points, keys)
+	if len(missing) == 0 {
 		return true
 	}
-	if _, err := point.SetCompressedY((*curve.CompressedEdwardsY)(&key)); err != nil {
-		return false
+	for _, index := range missing {
+		if _, err := points[index].SetCompressedY((*curve.CompressedEdwardsY)(&keys[index])); err != nil {
+			return false
+		}
 	}
-	shard.addEntry(keyCacheEntry{key, *point}, int(c.shardCapacity.Load()))
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, index := range missing {
+		c.addEntry(&keys[index], points[index])
+	}
 	return true
 }
 
-func (s *keyCacheShard) addEntry(entry keyCacheEntry, capacity int) {
-	if capacity == 0 {
+// copyCachedPoints returns the indexes of the keys that c lacks. It works in passes, so that the cache misses overlap.
+func (c *keyCache) copyCachedPoints(points []*curve.EdwardsPoint, keys []PublicKey) (missing []int) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	for index := range keys {
+		c.indexes.Prefetch(getKeyPrefix(&keys[index]))
+	}
+	for index := range keys {
+		if entryIndex, found := c.indexes.Get(getKeyPrefix(&keys[index])); found {
+			cpucache.PrefetchValue(c.getEntry(entryIndex))
+		}
+	}
+	for index := range keys {
+		if entryIndex, found := c.indexes.Get(getKeyPrefix(&keys[index])); found && c.getEntry(entryIndex).key == keys[index] {
+			*points[index] = c.getEntry(entryIndex).point
+		} else {
+			missing = append(missing, index)
+		}
+	}
+	return missing
+}
+
+func (c *keyCache) addEntry(key *PublicKey, point *curve.EdwardsPoint) {
+	index, hasPrefix := c.indexes.Get(getKeyPrefix(key))
+	switch count := c.indexes.Len(); {
+	case hasPrefix:
+	case c.capacity == 0:
 		return
+	case count >= c.capacity:
+		index = int32(rand.IntN(count))
+		c.indexes.Delete(getKeyPrefix(&c.getEntry(index).key))
+	default:
+		index = int32(count)
+		if count%keyCachePageEntries == 0 {
+			c.pages = append(c.pages, make([]keyCacheEntry, keyCachePageEntries))
+		}
 	}
-	if s.indexes == nil {
-		s.indexes = map[PublicKey]int32{}
-	}
-	index := len(s.entries)
-	if index < capacity {
-		s.entries = append(s.entries, entry)
-	} else {
-		index = rand.IntN(len(s.entries))
-		delete(s.indexes, s.entries[index].key)
-		s.entries[index] = entry
-	}
-	s.indexes[entry.key] = int32(index)
+	*c.getEntry(index) = keyCacheEntry{*key, *point}
+	c.indexes.Set(getKeyPrefix(key), index)
 }

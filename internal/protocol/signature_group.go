@@ -25,7 +25,8 @@ type groupEquation struct {
 	points       []*curve.EdwardsPoint
 	scalars      []*scalar.Scalar
 	coefficients []byte
-	// keyTerms maps each key to the index of its term.
+	// keys lists the distinct keys in the order of their terms, and keyTerms maps each to the index of its term.
+	keys     []PublicKey
 	keyTerms map[PublicKey]int
 }
 
@@ -35,6 +36,7 @@ func verifyGroup(checks []SignatureCheck, keys *keyCache) bool {
 	defer groupEquations.Put(equation)
 	equation.reserveTerms(1 + 2*len(checks))
 	clear(equation.keyTerms)
+	equation.keys = equation.keys[:0]
 	points, scalars := equation.points, equation.scalars
 	coefficients := equation.coefficients[:coefficientBytes*len(checks)]
 	_, _ = rand.Read(coefficients) // It never returns an error.
@@ -49,10 +51,8 @@ func verifyGroup(checks []SignatureCheck, keys *keyCache) bool {
 			keyTerm = termCount
 			termCount++
 			equation.keyTerms[check.Key] = keyTerm
+			equation.keys = append(equation.keys, check.Key)
 			scalars[keyTerm].Zero()
-			if !keys.decompressKey(points[keyTerm], check.Key) {
-				return false
-			}
 		}
 		if !scalar.ScMinimalVartime(check.Signature[curve.CompressedPointSize:]) {
 			return false
@@ -71,7 +71,8 @@ func verifyGroup(checks []SignatureCheck, keys *keyCache) bool {
 		scalars[keyTerm].Add(scalars[keyTerm], challenge.Mul(&challenge, scalars[commitmentTerm]))
 		responseSum.Add(responseSum, response.Mul(&response, scalars[commitmentTerm]))
 	}
-	return curve.NewEdwardsPoint().MultiscalarMulVartime(scalars[:termCount], points[:termCount]).IsSmallOrder()
+	return keys.decompressKeys(points[1+len(checks):termCount], equation.keys) &&
+		curve.NewEdwardsPoint().MultiscalarMulVartime(scalars[:termCount], points[:termCount]).IsSmallOrder()
 }
 
 func (e *groupEquation) reserveTerms(termCount int) {

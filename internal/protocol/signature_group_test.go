@@ -34,7 +34,8 @@ func flipRandomBit(random *rand.Rand, check *SignatureCheck) {
 
 func TestGroupFailsWithAnyAlteredBitWhileTheCacheEvicts(t *testing.T) {
 	random, signed, keys := rand.New(rand.NewPCG(1, 0)), signGroup(2000), new(keyCache)
-	keys.setBudget(2 * keyCacheShardCount * keyCacheEntryBytes)
+	const capacity = 512
+	keys.setBudget(capacity * keyCacheEntryBytes)
 	for range 500 {
 		group := slices.Clone(signed[random.IntN(len(signed)-8):][:1+random.IntN(8)])
 		require.True(t, verifyGroup(group, keys))
@@ -42,8 +43,18 @@ func TestGroupFailsWithAnyAlteredBitWhileTheCacheEvicts(t *testing.T) {
 		require.False(t, verifyGroup(group, keys))
 	}
 	require.True(t, verifyGroup(signed, keys))
-	for index := range keys.shards {
-		require.LessOrEqual(t, len(keys.shards[index].indexes), 2)
+	require.Equal(t, capacity, keys.indexes.Len())
+}
+
+func TestKeyWithTheCachedPrefixOfAnotherIsDecompressedItself(t *testing.T) {
+	keys, original := new(keyCache), signGroup(1)[0].Key
+	keys.setBudget(1 << 20)
+	negated := original
+	negated[31] ^= 0x80
+	for _, key := range []PublicKey{original, negated, original, original} {
+		point := curve.NewEdwardsPoint()
+		require.True(t, keys.decompressKeys([]*curve.EdwardsPoint{point}, []PublicKey{key}))
+		require.Equal(t, key, PublicKey(*curve.NewCompressedEdwardsY().SetEdwardsPoint(point)))
 	}
 }
 

@@ -33,7 +33,7 @@ func (c *Certificate) HasEnoughVotes(committee *EpochRecord) bool {
 	if !c.Header.SplitsChecks || c.Round > 0 || c.Phase != PhasePrepare {
 		return true
 	}
-	var halves [HalfCount][]Vote
+	halves := [HalfCount][]Vote{make([]Vote, 0, len(c.Votes)), make([]Vote, 0, len(c.Votes))}
 	for _, vote := range c.Votes {
 		half := GetMemberHalf(vote.Member)
 		halves[half] = append(halves[half], vote)

@@ -127,8 +127,7 @@ func (v *Verifier) MarkCertified(headerHash Hash) { v.verified.addHash(headerHas
 func (v *Verifier) IsCertified(headerHash Hash) bool { return v.verified.containsHash(headerHash) }
 
 func computeCertificateHash(certificate *Certificate) Hash {
-	const headerBytes, voteBytes = 384, 68
-	return computeHash(domainCertificate, certificate.AppendTo(make([]byte, 0, headerBytes+voteBytes*len(certificate.Votes))))
+	return computeHash(domainCertificate, certificate.AppendTo(nil))
 }
 
 func (v *Verifier) verifyVotes(certificate *Certificate, phase Phase) error {
@@ -169,15 +168,19 @@ func (v *Verifier) addVotes(group *voteGroup, certificate *Certificate, phase Ph
 	if err := group.startCertificate(record.SelectScheme(v.scheme), certificate); err != nil {
 		return err
 	}
+	computeDigest := func(excluded []ChainID) Hash {
+		return ComputeVoteDigest(header.Network, header.Epoch, header.Partition, header.Height, certificate.Round, phase, headerHash, excluded)
+	}
+	usualDigest := computeDigest(nil)
 	for index, vote := range certificate.Votes {
 		if int(vote.Member) >= len(record.Members) || index > 0 && vote.Member <= certificate.Votes[index-1].Member {
 			return newError("has an unknown or repeated voter")
 		}
-		group.checks = append(group.checks, SignatureCheck{
-			Key: record.Members[vote.Member].Key, Signature: vote.Signature,
-			Digest: ComputeVoteDigest(header.Network, header.Epoch, header.Partition, header.Height,
-				certificate.Round, phase, headerHash, vote.Excluded),
-		})
+		check := SignatureCheck{Key: record.Members[vote.Member].Key, Digest: usualDigest, Signature: vote.Signature}
+		if len(vote.Excluded) > 0 {
+			check.Digest = computeDigest(vote.Excluded)
+		}
+		group.checks = append(group.checks, check)
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
+	"github.com/corvane-pay/cairn/internal/cpucache"
 	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
@@ -77,7 +78,7 @@ type creditTracker struct {
 
 	mutex sync.Mutex
 	// recent and older are two generations of the index.
-	recent, older map[apiconv.CreditKey]indexedCredit
+	recent, older cpucache.Map[apiconv.CreditKey, indexedCredit]
 	rotatedAt     time.Time
 	waiters       map[apiconv.CreditKey][]*creditWaiter
 	// untraced holds the waiters that traceWaiters has not seen, and tracedCount
@@ -100,8 +101,6 @@ func newCreditTracker() *creditTracker {
 	return &creditTracker{
 		batches:    make(chan *engine.Batch, maxQueuedBatches),
 		traceEarly: make(chan struct{}, 1),
-		recent:     map[apiconv.CreditKey]indexedCredit{},
-		older:      map[apiconv.CreditKey]indexedCredit{},
 		waiters:    map[apiconv.CreditKey][]*creditWaiter{},
 	}
 }
@@ -130,8 +129,13 @@ func (t *creditTracker) indexBatch(batch *engine.Batch, now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if now.Sub(t.rotatedAt) > creditRetention {
-		clear(t.older)
+		t.older.Clear()
 		t.recent, t.older, t.rotatedAt = t.older, t.recent, now
+	}
+	for message := range batch.Body.IterateConsumed {
+		if key, _, isCredit := apiconv.DescribeCredit(message); isCredit {
+			t.recent.Prefetch(key)
+		}
 	}
 	for message := range batch.Body.IterateConsumed {
 		key, status, isCredit := apiconv.DescribeCredit(message)
@@ -139,7 +143,7 @@ func (t *creditTracker) indexBatch(batch *engine.Batch, now time.Time) {
 			continue
 		}
 		credit := indexedCredit{message.BlockHeight, batch.Certificate.Header.Height, status}
-		t.recent[key] = credit
+		t.recent.Set(key, credit)
 		if waiters, ok := t.waiters[key]; ok {
 			delete(t.waiters, key)
 			for _, waiter := range waiters {
@@ -154,10 +158,14 @@ func (t *creditTracker) addWaiters(waiters []*creditWaiter, now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, waiter := range waiters {
+		t.recent.Prefetch(apiconv.GetCreditKey(waiter.query))
+		t.older.Prefetch(apiconv.GetCreditKey(waiter.query))
+	}
+	for _, waiter := range waiters {
 		key := apiconv.GetCreditKey(waiter.query)
-		credit, found := t.recent[key]
+		credit, found := t.recent.Get(key)
 		if !found {
-			credit, found = t.older[key]
+			credit, found = t.older.Get(key)
 		}
 		switch {
 		case found:

@@ -22,6 +22,9 @@ func NewDetails(extension *v4.Extension, pages merkle.PageSource) *Details {
 	return &Details{Extension: *extension, RecordMap: merkle.OpenMap(v4.RecordsLayout, extension.Records, pages), holdTotals: sumHolds(extension.Holds)}
 }
 
+// RestrictsPayments reports whether d has holds or a pending recovery.
+func (d *Details) RestrictsPayments() bool { return len(d.Holds) > 0 || d.RecoveryTime != 0 }
+
 // Source supplies what a row does not hold.
 type Source interface {
 	// GetDetails returns the details of a chain whose ExtensionHash is not zero.
@@ -51,6 +54,8 @@ type Draft struct {
 	changed *Details
 	// ownsHolds reports that no other version shares the memory of changed.Holds.
 	ownsHolds bool
+	// IsUnrestricted may be set if RestrictsPayments is false for the details in the Source. That saves payments their lookup.
+	IsUnrestricted bool
 }
 
 // NewAbsentRow returns the version of a chain that has no row. The admin chain is open before its first block.
@@ -82,6 +87,14 @@ func (d *Draft) GetDetails(source Source) *Details {
 	return source.GetDetails(d.Chain)
 }
 
+// getRestrictions is GetDetails for a caller that reads only the holds and the pending recovery.
+func (d *Draft) getRestrictions(source Source) *Details {
+	if d.IsUnrestricted && d.changed == nil {
+		return &noDetails
+	}
+	return d.GetDetails(source)
+}
+
 // copyDetails returns the current details as a value that the draft can change.
 func (d *Draft) copyDetails(source Source) Details {
 	if details := d.GetDetails(source); details != &noDetails {
@@ -100,7 +113,7 @@ func (d *Draft) editDetails(source Source) *Details {
 // StartOperations must precede the first operation of a block. It applies what the time has changed since the chain's
 // previous one: expired holds end, and a due recovery replaces the owner. So no timer exists, and an idle chain needs no block.
 func (d *Draft) StartOperations(context *Context) {
-	details := d.GetDetails(context.Source)
+	details := d.getRestrictions(context.Source)
 	if details.hasExpiredHolds(context.Timestamp) {
 		d.setHolds(context.Source, details.listOpenHolds(context.Timestamp))
 	}

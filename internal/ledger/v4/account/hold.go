@@ -16,7 +16,7 @@ func (d *Draft) findHold(source Source, operation *protocol.Operation) *v4.Hold 
 
 // canSpend reports whether the money that no hold reserves covers legs.
 func (d *Draft) canSpend(source Source, legs []protocol.Leg) bool {
-	return protocol.SumLegs(legs) <= d.Balance-d.GetDetails(source).holdTotals.amount
+	return protocol.SumLegs(legs) <= d.Balance-d.getRestrictions(source).holdTotals.amount
 }
 
 func (d *Draft) evaluateNewHold(context *Context, operation *protocol.Operation) protocol.Result {

@@ -269,6 +269,7 @@ func (b *builder) selectBlocks() error {
 		}
 	}
 	scratch.slots = e.partition.chains.table.FindSlots(scratch.slots[:0], scratch.chains)
+	e.partition.schedule.prefetchChains(scratch.chains)
 	blocks := resizeSlice(b.batch.Blocks, len(b.groupEnds))
 	b.blocks.reset(b)
 	for step := range blocks {

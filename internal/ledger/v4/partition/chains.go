@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/corvane-pay/cairn/internal/cpucache"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/account"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/rows"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -16,7 +17,9 @@ import (
 type chainSet struct {
 	table *rows.Table
 	// details has an element for each available chain whose ExtensionHash is not zero.
-	details map[protocol.ChainID]*account.Details
+	details cpucache.Map[protocol.ChainID, *account.Details]
+	// restricted holds the chains whose details restrict payments. The payments of the others do not read their details.
+	restricted map[protocol.ChainID]bool
 	// unavailable holds the error of each chain whose row, if it has one, must not be used.
 	unavailable map[protocol.ChainID]error
 	// missedBlocks holds the hash of an unavailable chain's latest block, if its row does not reflect that block.
@@ -28,13 +31,16 @@ type chainSet struct {
 
 func newChainSet(pages Pages) chainSet {
 	return chainSet{
-		details: map[protocol.ChainID]*account.Details{}, unavailable: map[protocol.ChainID]error{},
+		restricted: map[protocol.ChainID]bool{}, unavailable: map[protocol.ChainID]error{},
 		missedBlocks: map[protocol.ChainID]v4.Hash{}, pages: pages,
 	}
 }
 
 // GetDetails implements account.Source.
-func (s *chainSet) GetDetails(chain protocol.ChainID) *account.Details { return s.details[chain] }
+func (s *chainSet) GetDetails(chain protocol.ChainID) *account.Details {
+	details, _ := s.details.Get(chain)
+	return details
+}
 
 // OpenRecordPages implements account.Source.
 func (s *chainSet) OpenRecordPages(chain protocol.ChainID) merkle.PageSource {
@@ -70,7 +76,7 @@ func (s *chainSet) loadDraft(draft *account.Draft, chain protocol.ChainID, slot 
 	if slot == rows.NoSlot {
 		*draft = account.Draft{Row: account.NewAbsentRow(chain)}
 	} else {
-		*draft = account.Draft{Row: *s.table.GetRow(slot)}
+		*draft = account.Draft{Row: *s.table.GetRow(slot), IsUnrestricted: !s.restricted[chain]}
 	}
 }
 
@@ -87,8 +93,18 @@ func (s *chainSet) storeDraft(draft *account.Draft, slot rows.Slot) {
 
 func (s *chainSet) storeDetails(row *v4.Row, details *account.Details) {
 	if row.ExtensionHash.IsZero() {
-		delete(s.details, row.Chain)
+		s.details.Delete(row.Chain)
+		delete(s.restricted, row.Chain)
 	} else {
-		s.details[row.Chain] = details
+		s.setDetails(row.Chain, details)
+	}
+}
+
+func (s *chainSet) setDetails(chain protocol.ChainID, details *account.Details) {
+	s.details.Set(chain, details)
+	if details.RestrictsPayments() {
+		s.restricted[chain] = true
+	} else {
+		delete(s.restricted, chain)
 	}
 }

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/corvane-pay/cairn/internal/cpucache"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/manifest"
+	"github.com/corvane-pay/cairn/internal/ledger/v4/rows"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
@@ -35,6 +37,7 @@ func (p *Partition) Commit(e *Execution, header *protocol.Header, saver Saver) e
 	for _, failure := range e.Failures {
 		p.chains.disableChain(failure.Chain, failure.Err)
 	}
+	e.prefetchCommit()
 	leaves := e.leaves
 	for index := range e.changes {
 		e.commitBlock(index)
@@ -55,6 +58,25 @@ func (p *Partition) Commit(e *Execution, header *protocol.Header, saver Saver) e
 	p.header = *header
 	p.state, p.congestion = e.state, e.congestion
 	return nil
+}
+
+// prefetchCommit starts to load what Commit reads at random addresses. A commit seldom runs on the core of its execution.
+func (e *Execution) prefetchCommit() {
+	chains := &e.partition.chains
+	e.partition.schedule.prefetchChains(e.scratch.chains)
+	for _, leaf := range e.leaves {
+		chains.details.Prefetch(leaf.Chain)
+	}
+	for index := range e.changes {
+		if slot := e.changes[index].slot; slot != rows.NoSlot {
+			chains.table.PrefetchRow(slot)
+		}
+	}
+	for _, leaf := range e.leaves {
+		if details := chains.GetDetails(leaf.Chain); details != nil {
+			cpucache.PrefetchValue(details)
+		}
+	}
 }
 
 func (e *Execution) commitBlock(index int) {

@@ -91,9 +91,9 @@ func (p *Partition) ListUnavailable() []protocol.ChainID { return p.chains.listU
 
 // ReleaseRecords drops from memory the record pages that chain shares with saved, whose pages are all stored.
 func (p *Partition) ReleaseRecords(chain protocol.ChainID, saved merkle.Map) {
-	if details := p.chains.details[chain]; details != nil {
+	if details := p.chains.GetDetails(chain); details != nil {
 		released := *details
 		released.RecordMap = details.RecordMap.ReleaseWithRoot(saved)
-		p.chains.details[chain] = &released
+		p.chains.setDetails(chain, &released)
 	}
 }

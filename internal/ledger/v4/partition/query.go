@@ -54,7 +54,7 @@ func (p *Partition) FindUncovered(chain protocol.ChainID) (UncoveredChain, bool)
 }
 
 // CountUncovered returns the number of uncovered chains.
-func (p *Partition) CountUncovered() int { return len(p.schedule.uncovered.indexes) }
+func (p *Partition) CountUncovered() int { return p.schedule.uncovered.indexes.Len() }
 
 // IterateUncovered yields the uncovered chains, oldest first.
 func (p *Partition) IterateUncovered(yield func(UncoveredChain) bool) {

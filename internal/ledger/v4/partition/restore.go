@@ -145,7 +145,7 @@ func (r *Restorer) AddSnapshot(snapshot *v4.Snapshot) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if details != nil {
-		p.chains.details[snapshot.Chain] = details
+		p.chains.setDetails(snapshot.Chain, details)
 	}
 	if len(snapshot.Unfinished) > 0 {
 		r.streams.AddMessages(snapshot.Unfinished)

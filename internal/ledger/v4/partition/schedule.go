@@ -4,6 +4,7 @@ import (
 	"iter"
 	"time"
 
+	"github.com/corvane-pay/cairn/internal/cpucache"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 )
@@ -43,6 +44,13 @@ type checkpointSchedule struct {
 	oversized chainQueue
 	// older is between one and two intervals old, and newer is the batch that will replace it.
 	older, newer batchPosition
+}
+
+// prefetchChains starts to load what recordCoverage and prefersCheckpoint read for chains.
+func (s *checkpointSchedule) prefetchChains(chains []protocol.ChainID) {
+	for _, chain := range chains {
+		s.uncovered.indexes.Prefetch(chain)
+	}
 }
 
 // recordCoverage applies a certified batch, except for the records of its checkpoints.
@@ -110,7 +118,7 @@ func (s *checkpointSchedule) prefersCheckpoint(row *v4.Row, now protocol.Timesta
 
 // chainQueue is a FIFO queue of distinct chains, with removal in constant time. The zero chainQueue is empty.
 type chainQueue struct {
-	indexes map[protocol.ChainID]uint32
+	indexes cpucache.Map[protocol.ChainID, uint32]
 	// nodes is a circular list, in which nodes[0] precedes the first chain. The unused nodes are linked from free.
 	nodes []queueNode
 	free  uint32
@@ -123,7 +131,7 @@ type queueNode struct {
 }
 
 func (q *chainQueue) findChain(chain protocol.ChainID) (queuePosition, bool) {
-	if index, found := q.indexes[chain]; found {
+	if index, found := q.indexes.Get(chain); found {
 		return q.nodes[index].position, true
 	}
 	return queuePosition{}, false
@@ -131,11 +139,11 @@ func (q *chainQueue) findChain(chain protocol.ChainID) (queuePosition, bool) {
 
 // addChain appends chain, unless q has it.
 func (q *chainQueue) addChain(chain protocol.ChainID, position queuePosition) {
-	if _, found := q.indexes[chain]; found {
+	if _, found := q.indexes.Get(chain); found {
 		return
 	}
-	if q.indexes == nil {
-		q.indexes, q.nodes = map[protocol.ChainID]uint32{}, make([]queueNode, 1)
+	if q.nodes == nil {
+		q.nodes = make([]queueNode, 1)
 	}
 	index := q.free
 	if index == 0 {
@@ -146,15 +154,15 @@ func (q *chainQueue) addChain(chain protocol.ChainID, position queuePosition) {
 	q.free = q.nodes[index].next
 	q.nodes[index] = queueNode{chain: chain, position: position, previous: last}
 	q.nodes[last].next, q.nodes[0].previous = index, index
-	q.indexes[chain] = index
+	q.indexes.Set(chain, index)
 }
 
 func (q *chainQueue) removeChain(chain protocol.ChainID) {
-	index, found := q.indexes[chain]
+	index, found := q.indexes.Get(chain)
 	if !found {
 		return
 	}
-	delete(q.indexes, chain)
+	q.indexes.Delete(chain)
 	node := &q.nodes[index]
 	q.nodes[node.previous].next, q.nodes[node.next].previous = node.next, node.previous
 	node.next, q.free = q.free, index
@@ -162,7 +170,7 @@ func (q *chainQueue) removeChain(chain protocol.ChainID) {
 
 func (q *chainQueue) iterateChains() iter.Seq2[protocol.ChainID, queuePosition] {
 	return func(yield func(protocol.ChainID, queuePosition) bool) {
-		if len(q.indexes) == 0 {
+		if q.indexes.Len() == 0 {
 			return
 		}
 		for index := q.nodes[0].next; index != 0; index = q.nodes[index].next {

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/corvane-pay/cairn/internal/cpucache"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 )
@@ -77,6 +78,9 @@ func (o *outbox) appendMessage(destination protocol.PartitionID, message *v4.Mes
 // appendQueue appends the messages of source from the end of the queue to destination on.
 func (o *outbox) appendQueue(destination protocol.PartitionID, source *queue) {
 	target := &o.queues[destination]
+	for index := target.end(); index < source.end(); index++ {
+		cpucache.PrefetchValue(&o.slots[hashSender(source.entries.At(index).sender)&uint64(len(o.slots)-1)])
+	}
 	for index := target.end(); index < source.end(); index++ {
 		target.appendContent(source.getContents(index, index+1), o.linkEntry(destination, *source.entries.At(index)))
 	}
