@@ -64,3 +64,11 @@ func TestUpgradeDisastersThatFailed(t *testing.T) {
 		require.NoError(t, err, name)
 	}
 }
+
+func TestLossOfASwitchWhoseCertificateSurvivesDemandsAResumeStatement(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{15, 75} {
+		_, err := runDisaster(seed, drawUpgradeForDisaster(seed), disasters["loss of every disk"], false, getTrace())
+		require.NoError(t, err, "seed %d", seed)
+	}
+}

@@ -374,8 +374,13 @@ func (f *fence) answerQuery(from protocol.PublicKey, query *fenceQuery) {
 // recordAnswer counts answer, whose certificate the Machine has handled.
 func (f *fence) recordAnswer(from protocol.PublicKey, answer *fenceAnswer) error {
 	header := &answer.certificate.Header
-	if max(answer.latestEpoch, header.NextEpoch()) > f.getLatestEpoch() || f.supersedesHighest(header) {
+	isAhead := answer.latestEpoch > f.getLatestEpoch() || f.supersedesHighest(header)
+	switchesToUnknownEpoch := header.NextEpoch() > f.getLatestEpoch()
+	if isAhead || switchesToUnknownEpoch {
 		f.requestEpochs(from)
+	}
+	// A peer that lacks the committee change of the highest certificate too has answered. That suffices only once the change is known.
+	if isAhead || switchesToUnknownEpoch && *header != f.highest.Header {
 		return nil
 	}
 	// The highest certificate proves every position up to the start of the height

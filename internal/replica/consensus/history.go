@@ -92,16 +92,22 @@ func (f *fence) checkContinuation(summary *answerSummary) (usesAuthorization boo
 	return true, err
 }
 
-// checkEpochReached sets f.cause and returns an error if every peer has answered, and the partition is still two epochs
-// behind. The latest committee change then proves a batch that no peer has, so no further answer can be sufficient.
+// checkEpochReached sets f.cause and returns an error if every peer has answered, and the partition's epoch and the latest committee
+// change do not fit together. One of them then proves a batch that no peer has, so no further answer can be sufficient.
 func (f *fence) checkEpochReached(summary *answerSummary) error {
 	highest, latest := &f.highest.Header, f.getLatestEpoch()
-	if len(summary.missing) > 0 || summary.anyPassed || highest.NextEpoch()+1 >= latest {
-		return nil
+	switch {
+	case len(summary.missing) > 0 || summary.anyPassed:
+	case highest.NextEpoch()+1 < latest:
+		f.cause = recovery.CauseRecordedBatchLost
+		return oldStateError(fmt.Sprintf(`partition %d: the state is old: it has certified a batch in epoch %d, but the last known batch is %s, of epoch %d: `+
+			`bring back a later disk, or give up any later batch with "cairn resume"`, highest.Partition, latest-1, protocol.NewKnownBatch(highest), highest.Epoch))
+	case highest.NextEpoch() > latest && f.tip.Header.Height < highest.Height && !f.isBatchLocked(f.highest.hash):
+		f.cause = recovery.CauseBatchUnavailable
+		return oldStateError(fmt.Sprintf(`partition %d: the state is old: batch %s switches to epoch %d, but no node has that batch or the committee change: `+
+			`bring back a later disk, or give up that batch with "cairn resume"`, highest.Partition, protocol.NewKnownBatch(highest), highest.NextEpoch()))
 	}
-	f.cause = recovery.CauseRecordedBatchLost
-	return oldStateError(fmt.Sprintf(`partition %d: the state is old: it has certified a batch in epoch %d, but the last known batch is %s, of epoch %d: `+
-		`bring back a later disk, or give up any later batch with "cairn resume"`, highest.Partition, latest-1, protocol.NewKnownBatch(highest), highest.Epoch))
+	return nil
 }
 
 // undoesLostEpoch reports whether statement discards the committee change for which checkEpochReached fails.
