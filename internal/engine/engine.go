@@ -32,8 +32,8 @@ type Engine interface {
 type ConvertingEngine interface {
 	Engine
 	// ConvertSavepoint does the long part of Open for a complete savepoint with Header.Converts. It blocks, and may
-	// run outside the loop while the ConvertibleExecutor serves reads. The error may wrap ErrCorruptSavepoint.
-	ConvertSavepoint() (OpenFunc, error)
+	// run outside the loop while ledger, which has saved it, serves reads. The error may wrap ErrCorruptSavepoint.
+	ConvertSavepoint(ledger ConvertibleExecutor) (OpenFunc, error)
 }
 
 // OpenFunc is Engine.Open.

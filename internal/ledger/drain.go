@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 
+	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
@@ -44,4 +45,15 @@ func (l *Ledger) CompleteSavepoint() bool {
 		l.AddSavepoint()
 	}
 	return false
+}
+
+// PeekLoadedChain returns the committed version of a chain if that is in memory, and otherwise nil. The
+// result reads its stored pages from source. Any goroutine may call it.
+func (l *Ledger) PeekLoadedChain(id protocol.ChainID, source chain.PageSource) *chain.Chain {
+	l.committed.peekLock.mutex.RLock()
+	defer l.committed.peekLock.mutex.RUnlock()
+	if slot := l.cache.slots.findSlot(id); slot != nil && !slot.current.IsZero() {
+		return slot.current.Unpack(source)
+	}
+	return nil
 }

@@ -74,7 +74,7 @@ func (c *conversion) convertSavepoint() {
 	r := c.replica
 	var open engine.OpenFunc
 	var err error
-	r.startup.storeLoop.Offload(func() { open, err = r.engine.ConvertSavepoint() }, func() {
+	r.startup.storeLoop.Offload(func() { open, err = r.engine.ConvertSavepoint(c.ledger) }, func() {
 		r.runTask(func() {
 			if r.ledger != c.ledger {
 				return

@@ -83,3 +83,12 @@ func (m *drainMonitor) findDueTime(applied *protocol.Header) (dueTime time.Time,
 	}
 	return m.dueTime, !m.dueTime.IsZero()
 }
+
+// weighCheckpoints counts the checkpoints of a draining batch as messages. They are its work, and without them the cost limit
+// would fall to its minimum while payments wait for many small batches.
+func (m *drainMonitor) weighCheckpoints(header *protocol.Header, counts engine.BodyCounts) engine.BodyCounts {
+	if m.findDrainingEpoch(header) != nil {
+		counts.Messages += checkpointShareDivisor * counts.Checkpoints
+	}
+	return counts
+}

@@ -63,7 +63,7 @@ func (r *Replica) followNextProposer() {
 func (r *Replica) recordBatchDuration(batch *engine.Batch, executed *candidate) {
 	counts := batch.Body.CountItems()
 	duration, isSlowLeader := r.policy.RecordBatch(r.config.Loop.Now(), proposer.AppliedBatch{
-		Certificate: batch.Certificate, Counts: counts,
+		Certificate: batch.Certificate, Counts: r.drain.weighCheckpoints(&batch.Certificate.Header, counts),
 		IsOwnProposal: executed.selection != nil, RoundTrip: r.machine.MarginRoundTrip(),
 		HasSpareVoters: r.hasSpareVoters(&batch.Certificate.Header),
 		CommitDuration: r.machine.GetCommitDuration(batch.Certificate.Header.Height),

@@ -10,8 +10,11 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/engine"
 	v3 "github.com/corvane-pay/cairn/internal/engine/v3"
+	"github.com/corvane-pay/cairn/internal/engine/v4/durable"
+	"github.com/corvane-pay/cairn/internal/ledger"
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/ledger/convert"
+	"github.com/corvane-pay/cairn/internal/ledger/v4/partition"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
@@ -64,6 +67,38 @@ func TestConversionKeepsEveryChain(t *testing.T) {
 		require.ErrorIs(t, err, engine.ErrChainRestoring, "no certificate proves the converted state")
 		after.commitBatch(nil, 0)
 		after.requireSameChains()
+	})
+}
+
+// countingCache has the chains with an even ID.
+type countingCache struct {
+	ledger   *ledger.Ledger
+	hitCount int
+}
+
+func (c *countingCache) PeekLoadedChain(id protocol.ChainID, source chain.PageSource) (version *chain.Chain) {
+	if id%2 == 0 {
+		version = c.ledger.PeekLoadedChain(id, source)
+	}
+	if version != nil {
+		c.hitCount++
+	}
+	return version
+}
+
+func TestConversionFromMemoryEqualsThatFromTheStore(t *testing.T) {
+	runSeeds(t, 20, func(t *testing.T, seed uint64) {
+		before := newDrainedPartition(t, seed, false)
+		expected := before.mustOpenVersion4(before.store)
+		store, err := durable.Open(before.store)
+		require.NoError(t, err)
+		cache, config := &countingCache{ledger: before.ledger}, partition.Config{Network: before.committee.Network, Pages: store}
+		state, err := store.LoadLatestWithCache(config, cache, before.scheduler.NewLoop().RunParallel)
+		require.NoError(t, err)
+		actual, err := state.Restorer.Finish()
+		require.NoError(t, err)
+		require.Equal(t, expected.partition.Header(), actual.Header())
+		require.Positive(t, cache.hitCount)
 	})
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/engine/v4/durable"
 	"github.com/corvane-pay/cairn/internal/engine/v4/rejoin"
 	"github.com/corvane-pay/cairn/internal/eventloop"
+	"github.com/corvane-pay/cairn/internal/ledger/convert"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/partition"
 	"github.com/corvane-pay/cairn/internal/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -87,7 +88,7 @@ func (e *Engine) Open(callbacks engine.ExecutorConfig) (engine.Executor, error) 
 	state := e.TakeState()
 	if state == nil {
 		var err error
-		if state, err = e.loadLatest(); err != nil {
+		if state, err = e.loadLatest(nil); err != nil {
 			return nil, err
 		}
 	}
@@ -95,8 +96,9 @@ func (e *Engine) Open(callbacks engine.ExecutorConfig) (engine.Executor, error) 
 }
 
 // ConvertSavepoint implements engine.ConvertingEngine.
-func (e *Engine) ConvertSavepoint() (engine.OpenFunc, error) {
-	state, err := e.loadLatest()
+func (e *Engine) ConvertSavepoint(ledger engine.ConvertibleExecutor) (engine.OpenFunc, error) {
+	cache, _ := ledger.(convert.ChainCache)
+	state, err := e.loadLatest(cache)
 	if err != nil {
 		return nil, err
 	}
@@ -115,14 +117,14 @@ func (e *Engine) openState(callbacks engine.ExecutorConfig, state *durable.State
 	return x, nil
 }
 
-func (e *Engine) loadLatest() (*durable.State, error) {
+func (e *Engine) loadLatest(cache convert.ChainCache) (*durable.State, error) {
 	// The import of genesis has written through a store of its own.
 	if savepoints := e.config.Store.ListSavepoints(); savepoints[len(savepoints)-1].Height() == 0 {
 		if err := e.store.Rows.Reload(); err != nil {
 			return nil, err
 		}
 	}
-	return e.store.LoadLatest(e.getPartitionConfig(), e.config.Loop.RunParallel)
+	return e.store.LoadLatestWithCache(e.getPartitionConfig(), cache, e.config.Loop.RunParallel)
 }
 
 func (e *Engine) sendStreamMessage(to protocol.PublicKey, partition protocol.PartitionID, payload []byte) {

@@ -4,9 +4,12 @@ import (
 	"github.com/corvane-pay/cairn/internal/engine"
 	v3 "github.com/corvane-pay/cairn/internal/engine/v3"
 	v4 "github.com/corvane-pay/cairn/internal/engine/v4"
+	"github.com/corvane-pay/cairn/internal/ledger/convert"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
+
+var _ convert.ChainCache = (*v3.Executor)(nil)
 
 // selectingEngine implements engine.ConvertingEngine for every protocol version, because a partition can change its version
 // while a node runs, is down, or searches for a pivot. Its two engines share the store and one statesync.Service,
@@ -70,8 +73,8 @@ func (e *selectingEngine) Open(config engine.ExecutorConfig) (engine.Executor, e
 }
 
 // ConvertSavepoint implements engine.ConvertingEngine.
-func (e *selectingEngine) ConvertSavepoint() (engine.OpenFunc, error) {
-	open, err := e.Engine.ConvertSavepoint()
+func (e *selectingEngine) ConvertSavepoint(ledger engine.ConvertibleExecutor) (engine.OpenFunc, error) {
+	open, err := e.Engine.ConvertSavepoint(ledger)
 	if err != nil {
 		return nil, err
 	}

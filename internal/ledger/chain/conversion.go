@@ -17,24 +17,29 @@ func (c *Controls) GetUnpaidBytes() (amount, hour uint64) {
 // GetChosenPolicy returns the subscription policy that the owner has set, or 0.
 func (c *Controls) GetChosenPolicy() protocol.SubscriptionPolicy { return c.subscriptionPolicy }
 
-// GetState returns the scalar state at the checkpoint.
-func (h *Head) GetState() State { return h.commitment.state }
+// OpenChain returns the version at the checkpoint, which reads its stored pages from source. It refers to the data of h.
+func (h *Head) OpenChain(source PageSource) *Chain {
+	return &Chain{
+		id: h.Block.Chain, height: h.Block.Height, batchHeight: h.entry.BatchHeight,
+		blockHash: h.entry.BlockHash, state: h.commitment.state, roots: h.roots, source: source,
+	}
+}
 
-// GetRecordsRoot returns the root of the records at the checkpoint.
-func (h *Head) GetRecordsRoot() merkle.Ref { return h.getRoot(MapRecords) }
+// GetRecordsRoot returns the root of the records.
+func (c *Chain) GetRecordsRoot() merkle.Ref { return c.openMap(MapRecords).Root() }
 
-// IterateOutcomes calls visit, in ascending order, for each outcome at the checkpoint whose ID has a timestamp of at least from.
-func (h *Head) IterateOutcomes(source PageSource, from protocol.Timestamp, visit func(protocol.OperationID, Outcome)) error {
-	if h.commitment.state.HighestExecutedID.Timestamp() < from {
+// IterateOutcomes calls visit, in ascending order, for each outcome whose ID has a timestamp of at least from.
+// The latest block of c must be a checkpoint. visit must not retain its arguments.
+func (c *Chain) IterateOutcomes(from protocol.Timestamp, visit func(*protocol.OperationID, *Outcome)) error {
+	if c.state.HighestExecutedID.Timestamp() < from {
 		return nil
 	}
 	var first protocol.OperationID
+	var outcome Outcome
 	binary.BigEndian.PutUint64(first[:], uint64(max(from, 0))<<16)
-	c := &Chain{id: h.Block.Chain, height: h.Block.Height, roots: h.roots, source: source}
-	return c.iterateMap(MapOutcomes, first[:], nil, func(key, value []byte) (bool, error) {
-		outcome, err := decodeOutcome(value)
-		if err == nil {
-			visit(protocol.OperationID(key), outcome)
+	return c.iterateMap(MapOutcomes, first[:], nil, func(key, value []byte) (_ bool, err error) {
+		if outcome, err = decodeOutcome(value); err == nil {
+			visit((*protocol.OperationID)(key), &outcome)
 		}
 		return true, err
 	})

@@ -169,10 +169,7 @@ func (h *Head) verifyRootPages(rootPages *[MapKindCount][]byte) error {
 // Restore returns the chain at the checkpoint, with its outbox rebuilt from the
 // unfinished record. It reads no page and does not retain the head's data.
 func (h *Head) Restore() (Packed, error) {
-	c := Chain{
-		id: h.Block.Chain, height: h.Block.Height, batchHeight: h.entry.BatchHeight,
-		blockHash: h.entry.BlockHash, state: h.commitment.state, roots: h.roots,
-	}
+	c := h.OpenChain(nil)
 	if c.OutboxCount() != h.entry.UnfinishedMessages {
 		return Packed{}, fmt.Errorf("%w: rebuilt outbox of chain %d at height %d has %d messages, expected %d",
 			ErrInvalidSnapshot, c.id, c.height, c.OutboxCount(), h.entry.UnfinishedMessages)

@@ -34,6 +34,12 @@ type Source interface {
 	ReadHeads(chains []ListedChain) ([][]byte, error)
 }
 
+// ChainCache has those chains of a Source that a running ledger keeps in memory, and is safe for concurrent use.
+type ChainCache interface {
+	// PeekLoadedChain returns nil for any other chain. The result reads its stored pages from source.
+	PeekLoadedChain(id protocol.ChainID, source chain.PageSource) *chain.Chain
+}
+
 // State is a partition before its first batch of version 4.
 type State struct {
 	// Header is the last one of version 3, with the version and the roots of this state. No certificate covers it.
@@ -47,10 +53,10 @@ type State struct {
 	Record   []byte
 }
 
-// DeriveState converts the state after the batch of last. It verifies all that it reads against last.
-// runParallel is that of an event loop.
+// DeriveState converts the state after the batch of last. It verifies all that it reads from source against last.
+// cache, which may be nil, only saves those reads. runParallel is that of an event loop.
 func DeriveState(
-	parameters *protocol.Parameters, last *protocol.Header, source Source, runParallel func(count int, work func(index int)),
+	parameters *protocol.Parameters, last *protocol.Header, source Source, cache ChainCache, runParallel func(count int, work func(index int)),
 ) (*State, error) {
 	if last.ReplayFrom != last.Height+1 {
 		return nil, fmt.Errorf("%w: batch %d has replay_from %d, expected %d", ErrNotDrained, last.Height, last.ReplayFrom, last.Height+1)
@@ -59,14 +65,14 @@ func DeriveState(
 	if err != nil {
 		return nil, err
 	}
-	c := &converter{source: source, oldestID: last.Timestamp.Add(-parameters.OutcomeRetention)}
+	c := &converter{source: source, cache: cache, oldestID: last.Timestamp.Add(-parameters.OutcomeRetention)}
 	c.state.Snapshots, c.state.Leaves = make([]v4.Snapshot, len(chains)), make([]manifest.Leaf, len(chains))
 	c.outcomes = make([]chainOutcomes, len(chains))
 	if err := c.convertChains(chains, runParallel); err != nil {
 		return nil, err
 	}
 	state := new(c.state)
-	state.Manifest, state.Segments = manifest.Build(state.Leaves), buildSegments(c.outcomes, last.Timestamp)
+	state.Manifest, state.Segments = manifest.Build(state.Leaves), buildSegments(c.outcomes, last)
 	log := outcomes.DescribeSegments(state.Segments, computeCoveredFrom(parameters, last.Timestamp))
 	var roots protocol.StateRoots
 	roots, state.Record = partition.DescribeConverted(parameters, last.Partition, log, last.Timestamp)
@@ -104,6 +110,7 @@ func listChains(root merkle.Ref, source Source) (chains []ListedChain, err error
 // converter fills the element of each chain in state and outcomes.
 type converter struct {
 	source Source
+	cache  ChainCache
 	// oldestID is the timestamp from which the IDs' outcomes are carried over.
 	oldestID protocol.Timestamp
 	state    State
@@ -122,46 +129,66 @@ func (c *converter) convertChains(chains []ListedChain, runParallel func(int, fu
 }
 
 func (c *converter) runTask(chains []ListedChain) error {
-	heads, err := c.source.ReadHeads(chains)
+	scratch := scratchPool.Get().(*chainOutcomes)
+	defer scratchPool.Put(scratch)
+	var uncached []ListedChain
+	for _, listed := range chains {
+		if version := c.findCachedChain(listed); version == nil {
+			uncached = append(uncached, listed)
+		} else if err := c.convertChain(listed.index, version, scratch); err != nil {
+			return err
+		}
+	}
+	heads, err := c.source.ReadHeads(uncached)
 	if err != nil {
 		return err
 	}
-	var scratch chainOutcomes
-	for index, listed := range chains {
-		if err := c.convertChain(listed, heads[index], &scratch); err != nil {
+	for index, listed := range uncached {
+		head, err := chain.DecodeHead(listed.ID, listed.Entry, heads[index])
+		if err != nil {
 			return fmt.Errorf("convert chain %d: %w", listed.ID, err)
+		}
+		if err := c.convertChain(listed.index, head.OpenChain(c.source), scratch); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-func (c *converter) convertChain(listed ListedChain, data []byte, scratch *chainOutcomes) error {
-	head, err := chain.DecodeHead(listed.ID, listed.Entry, data)
-	if err != nil {
-		return err
+// findCachedChain returns nil unless the cache has the chain at its listed checkpoint.
+func (c *converter) findCachedChain(listed ListedChain) *chain.Chain {
+	if c.cache == nil {
+		return nil
 	}
-	snapshot := convertHead(&head)
-	c.state.Snapshots[listed.index] = snapshot
-	c.state.Leaves[listed.index] = manifest.Leaf{Chain: listed.ID, Hash: new(snapshot.ComputeCheckpoint()).ComputeLeaf()}
+	if version := c.cache.PeekLoadedChain(listed.ID, c.source); version != nil && version.BlockHash() == listed.Entry.BlockHash {
+		return version
+	}
+	return nil
+}
+
+func (c *converter) convertChain(index int, version *chain.Chain, scratch *chainOutcomes) error {
+	snapshot := deriveSnapshot(version)
+	c.state.Snapshots[index] = snapshot
+	c.state.Leaves[index] = manifest.Leaf{Chain: snapshot.Chain, Hash: new(snapshot.ComputeCheckpoint()).ComputeLeaf()}
 
 	*scratch = (*scratch)[:0]
-	err = head.IterateOutcomes(c.source, c.oldestID, func(id protocol.OperationID, outcome chain.Outcome) {
-		scratch.addOutcome(listed.ID, id, &outcome)
+	err := version.IterateOutcomes(c.oldestID, func(id *protocol.OperationID, outcome *chain.Outcome) {
+		scratch.addOutcome(snapshot.Chain, id, outcome)
 	})
-	c.outcomes[listed.index] = append(chainOutcomes(nil), *scratch...)
+	c.outcomes[index] = append(chainOutcomes(nil), *scratch...)
 	return err
 }
 
-// convertHead keeps the chain's position, so that its next block links to its last one of version 3, and a watch cursor stays valid.
-func convertHead(head *chain.Head) v4.Snapshot {
-	state, entry := head.GetState(), head.GetEntry()
-	snapshot := v4.Snapshot{Row: v4.Row{Chain: head.Block.Chain, Height: entry.Height, BatchHeight: entry.BatchHeight, BlockHash: entry.BlockHash}}
+// deriveSnapshot keeps the chain's position, so that its next block links to its last one of version 3, and a watch cursor stays valid.
+func deriveSnapshot(version *chain.Chain) v4.Snapshot {
+	state := version.State()
+	snapshot := v4.Snapshot{Row: v4.Row{Chain: version.ID(), Height: version.Height(), BatchHeight: version.BatchHeight(), BlockHash: version.BlockHash()}}
 	snapshot.State = v4.State{Owner: state.Owner, Kind: state.Kind, Balance: state.Balance, HighestID: state.HighestExecutedID}
 	snapshot.UnpaidBytes.Amount, snapshot.UnpaidBytes.Hour = state.Controls.GetUnpaidBytes()
 	extension := v4.Extension{
 		Subscribers:         state.Subscribers,
 		ApprovedSubscribers: state.Controls.ApprovedSubscribers,
-		Records:             head.GetRecordsRoot(),
+		Records:             version.GetRecordsRoot(),
 		Quota:               state.Controls.Quota,
 		Epoch:               state.Epoch,
 		Policy:              state.Controls.GetChosenPolicy(),

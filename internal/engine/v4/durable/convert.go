@@ -50,7 +50,9 @@ func (c conversionSource) ReadHeads(chains []convert.ListedChain) (heads [][]byt
 }
 
 // convertSavepoint writes the chains of the converted state as the base of s.Rows, and loads that state.
-func (s *Store) convertSavepoint(config partition.Config, stored *storage.Savepoint, runParallel func(int, func(int))) (*State, error) {
+func (s *Store) convertSavepoint(
+	config partition.Config, stored *storage.Savepoint, cache convert.ChainCache, runParallel func(int, func(int)),
+) (*State, error) {
 	last := &stored.Certificate.Header
 	if !last.Converts {
 		return nil, fmt.Errorf("%w: batch %d has protocol version %d and is not the last of that version", convert.ErrNotDrained, last.Height, last.GetVersion())
@@ -58,7 +60,7 @@ func (s *Store) convertSavepoint(config partition.Config, stored *storage.Savepo
 	if len(stored.Unsaved) > 0 {
 		return nil, fmt.Errorf("convert chain %d: its checkpoint is %w", stored.Unsaved[0].Chain, storage.ErrNotFound)
 	}
-	converted, err := convert.DeriveState(&config.Network.Parameters, last, conversionSource{s.Pages.UncachedPages(), s.Pages}, runParallel)
+	converted, err := convert.DeriveState(&config.Network.Parameters, last, conversionSource{s.Pages.UncachedPages(), s.Pages}, cache, runParallel)
 	if err != nil {
 		return nil, err
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
+	"github.com/corvane-pay/cairn/internal/ledger/convert"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/manifest"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/outcomes"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/partition"
@@ -127,12 +128,18 @@ func (l *Loader) Finish(incomplete []protocol.ChainID) (*State, error) {
 // LoadLatest verifies and loads the latest savepoint, which must exist. It converts one of version 3. config.Pages is normally s. runParallel is
 // that of an event loop. Damage that it cannot limit to single chains gives an error that wraps engine.ErrCorruptSavepoint.
 func (s *Store) LoadLatest(config partition.Config, runParallel func(count int, work func(index int))) (*State, error) {
+	return s.LoadLatestWithCache(config, nil, runParallel)
+}
+
+// LoadLatestWithCache is LoadLatest with the cache of convert.DeriveState.
+func (s *Store) LoadLatestWithCache(config partition.Config, cache convert.ChainCache, runParallel func(int, func(int))) (state *State, err error) {
 	savepoints := s.Pages.ListSavepoints()
-	latest, load := savepoints[len(savepoints)-1], s.loadSavepoint
+	latest := savepoints[len(savepoints)-1]
 	if isConvertible(&latest.Certificate.Header) {
-		load = s.convertSavepoint
+		state, err = s.convertSavepoint(config, latest, cache, runParallel)
+	} else {
+		state, err = s.loadSavepoint(config, latest, runParallel)
 	}
-	state, err := load(config, latest, runParallel)
 	if err == nil {
 		return state, nil
 	}
