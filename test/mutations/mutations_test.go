@@ -50,6 +50,9 @@ func TestEachMutationFailsItsTest(t *testing.T) {
 			testPattern := "^" + strings.ReplaceAll(m.testName, "/", "$/^") + "$"
 			command := exec.CommandContext(t.Context(), "go", "test", "-C", overlay.ModuleRoot,
 				"-count=1", "-failfast", "-vet=off", "-run", testPattern, "./"+m.testDirectory)
+			if m.testDirectory == simulatorDirectory && m.substitution.Directory == deliveryDirectory {
+				command.Args = append(command.Args, "-sim.version", "3") // No later version runs that package.
+			}
 			// GOFLAGS also applies to an executable that the test builds. The other variables discard what a failed test keeps.
 			command.Env = append(os.Environ(),
 				"GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+overlay.WriteFiles(), "TMPDIR="+temporaryDirectory, "RAPID_NOFAILFILE=true")

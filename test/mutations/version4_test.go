@@ -49,7 +49,7 @@ var version4Mutations = []mutation{
 	{
 		"a record has only the messages of its batch",
 		Substitution{streamDirectory, `u\.states, &u\.set\.unacked, &u\.added`, `u.states, &u.added`},
-		simulatorDirectory, "TestSeedsOfVersion4", `P4: the record`,
+		simulatorDirectory, "TestSeedRange", `P4: the record`,
 	},
 	{
 		"congestion refuses no operation",

@@ -96,7 +96,7 @@ func (s *simulation) makeByzantine(n *node) {
 		a.misroutesOperations, a.claimsPruned = true, s.drawBool(0.7)
 	}
 	a.forgesBatches = a.forgesBatches || s.scenario.forgesBatches
-	a.parksMessages = s.usesStreams() && isEnabled("parking")
+	a.parksMessages = (s.usesStreams() || s.scenario.upgradeTime > 0) && isEnabled("parking")
 	n.adversary = a
 	if isEnabled("snapshots") {
 		n.faults.Set(fault.Settings{CorruptSnapshots: fault.Rule{Probability: drawElement(s.random, 0.3, 1)}})
@@ -135,7 +135,7 @@ func (a *adversary) interceptOutgoing(sender *process, message envelope) {
 		s.counters[eventMessageWithheld]++
 		s.checker.observeMessage(message)
 		return
-	case kind == wireProposal && s.usesStreams() && a.chooseStreamRewrite(isSecondSide) != nil:
+	case kind == wireProposal && hasStreamProposal(message) && a.chooseStreamRewrite(isSecondSide) != nil:
 		message.payload = a.rewriteStreamProposal(message, a.chooseStreamRewrite(isSecondSide))
 	case kind == wireProposal && a.equivocates && isSecondSide:
 		message.payload = a.rewriteProposal(message, func(p *proposal, _ *protocol.Body) { p.header.Timestamp++ })

@@ -175,10 +175,6 @@ func TestDisastersConserveTheSupplyAndNeedGovernanceOnlyAfterALoss(t *testing.T)
 	runDisasters(t, disasters, getVersion())
 }
 
-func TestDisastersConserveTheSupplyOfVersion4(t *testing.T) {
-	runDisasters(t, disasters, protocol.Version4)
-}
-
 func TestSilentUnevenRollbacksCannotChangeTheSupplyOfVersion4(t *testing.T) {
 	runDisasters(t, silentDisasters, protocol.Version4)
 }

@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/corvane-pay/cairn/internal/engine/v4/durable"
 	"github.com/corvane-pay/cairn/internal/ledger/genesis"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/manifest"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/partition"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
+	"github.com/corvane-pay/cairn/internal/storage"
 )
 
 // shadowPartition follows the certified batches of protocol version 4 for the Byzantine members. With it, a leader
@@ -68,9 +70,53 @@ func (s *simulation) openShadow(id protocol.PartitionID) (*shadowPartition, erro
 	return p, err
 }
 
+// convertShadow opens the shadow from a copy of the first disk that has the complete savepoint at last, which converts.
+func (s *simulation) convertShadow(last *protocol.Header) {
+	index := slices.IndexFunc(s.nodes, func(n *node) bool {
+		if !n.isRunning() || n.isCorrupt || !n.hostsPartition(last.Partition) {
+			return false
+		}
+		savepoints := n.process.listSavepoints(last.Partition)
+		return len(savepoints) > 0 && savepoints[len(savepoints)-1].Certificate.Header == *last && len(savepoints[len(savepoints)-1].Unsaved) == 0
+	})
+	if index < 0 {
+		s.scheduler.Schedule(s.network.SavepointInterval/10, func() { s.convertShadow(last) })
+		return
+	}
+	converted, err := s.loadPartition(s.nodes[index].disk.engine.CloneAfterCrash(1), last.Partition)
+	if err != nil {
+		s.checker.reportViolation("P2: conversion of partition %d: %w", last.Partition, err)
+		return
+	}
+	s.shadows[last.Partition] = &shadowPartition{Partition: converted, simulation: s}
+}
+
+func (s *simulation) loadPartition(memory *storage.MemoryEngine, id protocol.PartitionID) (*partition.Partition, error) {
+	pages, err := storage.NewStore(memory, nil).OpenPartition(id)
+	if err != nil {
+		return nil, err
+	}
+	store, err := durable.Open(pages)
+	if err != nil {
+		return nil, err
+	}
+	state, err := store.LoadLatest(partition.Config{Network: s.network, Partition: id, Pages: store}, func(count int, work func(int)) {
+		for index := range count {
+			work(index)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return state.Restorer.Finish()
+}
+
 // findShadow returns the partition at the parent of header, which must be certified, or nil if it has passed that.
 func (s *simulation) findShadow(header *protocol.Header) *shadowPartition {
 	p, err := s.shadows[header.Partition], error(nil)
+	if p == nil && !s.usesStreams() {
+		return nil
+	}
 	if p == nil {
 		p, err = s.openShadow(header.Partition)
 		s.shadows[header.Partition] = p

@@ -22,15 +22,16 @@ import (
 var (
 	firstSeed   = flag.Uint64("sim.first", 1, "first seed of TestSeedRange")
 	seedCount   = flag.Uint64("sim.count", 12, "number of seeds of TestSeedRange")
-	version     = flag.Uint("sim.version", protocol.Version3, "protocol version of the tests that name none")
+	version     = flag.Uint("sim.version", protocol.Version4, "protocol version of the tests that name none")
 	shouldTrace = flag.Bool("sim.trace", false, "print the nodes' logs; use with -sim.count=1")
 )
 
-// repeatedTests matches the tests of attacks and repairs that have no counterpart for version 4.
-const repeatedTests = "MisleadsItsPeers|MisroutedOpenings|FalsePruning|PrivatePivot|DuringAnAttack$|StoppedInABareQuorum|" +
-	"IsRepairedFromTheLocalLog|ForgedOwnerSignature|VotesThroughTheTree"
+// repeatedTests matches the tests that name no version, and depend on its execution, delivery or snapshots.
+const repeatedTests = "SeedRange|DependsOnlyOnSeed|Test(Checker|Audit)Reports|OnlyAfterALoss|SeveralNodesKeep|LostProgressRecords|MisleadsItsPeers|" +
+	"MisroutedOpenings|FalsePruning|PrivatePivot|DuringAnAttack$|AttackOnDelivery|ThrottlingLeader|StoppedInABareQuorum|" +
+	"RepairedFromTheLocalLog|RepairedChain|ForgedOwnerSignature|VotesThroughTheTree|BacklogShrinks"
 
-// TestMain runs repeatedTests again on version 4, unless the command line selects tests or a version.
+// TestMain runs repeatedTests again on version 3, unless the command line selects tests or a version.
 func TestMain(m *testing.M) {
 	isSelective := false
 	flag.Parse()
@@ -38,8 +39,8 @@ func TestMain(m *testing.M) {
 		isSelective = isSelective || slices.Contains([]string{"test.run", "test.list", "test.fuzz", "test.bench", "sim.version"}, given.Name)
 	})
 	if m.Run() == 0 && !isSelective {
-		fmt.Println("repeating tests with -sim.version", protocol.Version4)
-		*version = protocol.Version4
+		fmt.Println("repeating tests with -sim.version", protocol.Version3)
+		*version = protocol.Version3
 		if err := flag.Set("test.run", repeatedTests); err != nil {
 			panic(err)
 		}
@@ -60,9 +61,7 @@ func runSeedVariants(seed uint64, protocolVersion uint32, trace io.Writer) (Repo
 	return Run(seed, protocolVersion, trace)
 }
 
-func TestSeedRange(t *testing.T) { runSeedRange(t, getVersion()) }
-
-func runSeedRange(t *testing.T, protocolVersion uint32) {
+func TestSeedRange(t *testing.T) {
 	var trace io.Writer
 	if *shouldTrace {
 		trace = os.Stdout
@@ -73,7 +72,7 @@ func runSeedRange(t *testing.T, protocolVersion uint32) {
 	totals := map[string]int{}
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		group.Go(func() error {
-			report, err := runSeedVariants(seed, protocolVersion, trace)
+			report, err := runSeedVariants(seed, getVersion(), trace)
 			if err != nil {
 				t.Errorf("seed %d: %v", seed, err)
 			}

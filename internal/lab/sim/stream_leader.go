@@ -28,6 +28,12 @@ type streamProposal struct {
 	alterBody func(*v4.Body)
 }
 
+// hasStreamProposal reports whether the proposal in message is of protocol version 4.
+func hasStreamProposal(message envelope) bool {
+	decoded, err := codec.Decode[proposal](message.payload[wireHeaderBytes:])
+	return err == nil && decoded.header.HasVersion(protocol.Version4)
+}
+
 // chooseStreamRewrite returns how the member changes a proposal of protocol version 4, or nil if it does not.
 func (a *adversary) chooseStreamRewrite(isSecondSide bool) func(*streamProposal) {
 	switch {

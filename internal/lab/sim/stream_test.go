@@ -2,7 +2,6 @@ package sim
 
 import (
 	"errors"
-	"io"
 	"slices"
 	"testing"
 	"time"
@@ -23,20 +22,6 @@ func launchVersion4(t *testing.T, seed uint64, configure func(*scenario)) *simul
 		chosen.protocolVersion = protocol.Version4
 		configure(chosen)
 	})
-}
-
-func TestSeedsOfVersion4(t *testing.T) {
-	t.Parallel()
-	runSeedRange(t, protocol.Version4)
-}
-
-func TestRunOfVersion4DependsOnlyOnSeed(t *testing.T) {
-	t.Parallel()
-	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/6, 1); seed++ {
-		first, _ := Run(seed, protocol.Version4, nil)
-		second, _ := Run(seed, protocol.Version4, io.Discard)
-		require.Equal(t, first, second, "seed %d", seed)
-	}
 }
 
 // These faults leave messages only in unfinished records and inboxes, and take those from joiners.

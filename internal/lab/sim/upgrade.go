@@ -58,6 +58,9 @@ func (s *simulation) restartUpgrade(upgradeTime time.Duration) {
 // observeConversion injects faults while the nodes of a partition convert, which is too short for the random ones.
 func (s *simulation) observeConversion(header *protocol.Header) {
 	s.recordEvent(eventConversion, "partition", header.Partition, "height", header.Height)
+	if len(s.listNodes(func(n *node) bool { return !n.isHonest() })) > 0 {
+		s.convertShadow(new(*header))
+	}
 	for range min(len(s.scenario.faults), 2) {
 		s.scheduler.Schedule(s.drawDuration(8*s.scenario.maxDiskDelay), func() {
 			if !s.isHealed && s.isInjectingFaults {

@@ -44,6 +44,20 @@ func TestUpgradeToVersion4UnderFaults(t *testing.T) {
 	}
 }
 
+func TestByzantineLeaderOfVersion4AfterTheUpgrade(t *testing.T) {
+	t.Parallel()
+	forgedCount := 0
+	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/3, 1); seed++ {
+		drawn := drawScenario(seed, protocol.Version3)
+		drawn.upgradeTime, drawn.leaderTerm, drawn.loadDuration = time.Second, time.Second, 20*time.Second
+		drawn.byzantineCount, drawn.forgesBatches = 1, true
+		report, err := newSimulation(seed, drawn, getTrace()).runScenario()
+		require.NoError(t, err, "seed %d", seed)
+		forgedCount += report.Counters[eventForgedStreamBatch]
+	}
+	require.Positive(t, forgedCount)
+}
+
 // drawUpgradeForDisaster spreads the upgrade around the backups, after about 4 s, and the disaster 3 to 5 s later.
 func drawUpgradeForDisaster(seed uint64) scenario {
 	drawn := drawScenario(seed, protocol.Version3)
