@@ -49,6 +49,8 @@ type ConvertibleExecutor interface {
 	// CompleteSavepoint reports whether that batch is a durable savepoint with every chain, which the conversion needs.
 	// If the savepoint lacks chains that have been repaired since, it starts to save it again.
 	CompleteSavepoint() bool
+	// IsSavingCheckpoints reports whether the save of a committed checkpoint can still fail, and stop its chain.
+	IsSavingCheckpoints() bool
 }
 
 // BatchExecutor builds, verifies and applies the batch at NextHeight. Only Commit changes what readers see.

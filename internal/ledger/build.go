@@ -43,6 +43,7 @@ func (l *Ledger) Build(input Input) (*Execution, error) {
 		return nil, l.states.failure
 	}
 	context := &chain.Context{Network: l.config.Network, Epoch: input.Epoch, BatchHeight: l.NextHeight(), Timestamp: input.Timestamp}
+	context.IsDraining = input.Epoch.IsDraining()
 	execution := &Execution{Body: &protocol.Body{EpochChange: input.EpochChange}, context: context, executionMemory: acquireExecutionMemory()}
 	due := l.schedule.selectCheckpoints(input.Timestamp, input.Checkpoints, cmp.Or(input.MaxCheckpoints, maxCheckpoints), input.Skip)
 	execution.splitInput(&input, due)

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -32,6 +33,11 @@ func (l *Ledger) ComputeDrainedSince(execution *Execution) (protocol.Timestamp, 
 		return 0, err
 	}
 	return cmp.Or(parent.DrainedSince, context.Timestamp), nil
+}
+
+// IsSavingCheckpoints reports whether the save of a committed checkpoint can still fail.
+func (l *Ledger) IsSavingCheckpoints() bool {
+	return l.saver.isSavingChains || slices.ContainsFunc(l.saver.queue, func(save queuedSave) bool { return save.savepoint == nil })
 }
 
 // CompleteSavepoint reports whether the latest batch is a durable savepoint with every chain. If that

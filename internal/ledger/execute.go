@@ -105,7 +105,7 @@ func (c *Config) newContext(header *protocol.Header) (*chain.Context, error) {
 	} else if !found {
 		return nil, fmt.Errorf("%w %d in batch %d", protocol.ErrUnknownEpoch, header.Epoch, header.Height)
 	}
-	return &chain.Context{Network: c.Network, Epoch: epoch, BatchHeight: header.Height, Timestamp: header.Timestamp}, nil
+	return &chain.Context{Network: c.Network, Epoch: epoch, BatchHeight: header.Height, Timestamp: header.Timestamp, IsDraining: header.IsDraining}, nil
 }
 
 func countTasks(changeCount int) int { return (changeCount + changesPerTask - 1) / changesPerTask }

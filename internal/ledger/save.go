@@ -32,6 +32,7 @@ type saver struct {
 
 	queue           []queuedSave
 	isWriting       bool
+	isSavingChains  bool // isWriting, but not a savepoint
 	durable         *storage.Savepoint
 	durableManifest merkle.Map
 	// committedBytes is the total size of the committed batches. writeOffset is the queueOffset of the write in progress.
@@ -103,10 +104,12 @@ func (s *saver) startSave() {
 	switch {
 	case len(saves) > 0:
 		var failed []protocol.ChainID
+		s.isSavingChains = true
 		s.offloadWrite(func() (err error) {
 			failed, err = s.config.Store.SaveChains(s.exportSaves(saves))
 			return err
 		}, func() {
+			s.isSavingChains = false
 			s.stopFailedChains(saves, failed)
 			if s.states.isActive() {
 				s.finishSaves(saves)

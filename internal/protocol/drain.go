@@ -87,9 +87,10 @@ func (r *EpochRecord) checkDrainSuccessor(next *EpochRecord) error {
 
 // EndDrain returns the derived change that readiness allows after the draining record r, or nil. readiness
 // holds a certificate of r's epoch from each partition, in partition order. The change aliases it.
-func (r *EpochRecord) EndDrain(parameters *Parameters, readiness []Certificate) *CommitteeChange {
+// Without canConvert, it is never the upgrade.
+func (r *EpochRecord) EndDrain(parameters *Parameters, readiness []Certificate, canConvert bool) *CommitteeChange {
 	switch {
-	case checkDrained(readiness) == nil:
+	case canConvert && checkDrained(readiness) == nil:
 		return &CommitteeChange{Record: *r.DeriveUpgrade(), Readiness: readiness}
 	case r.checkTimedOut(parameters, readiness) == nil:
 		return &CommitteeChange{Record: *r.DeriveCancellation(), Readiness: readiness}

@@ -64,7 +64,7 @@ func TestUpgradeNeedsDrainedIntervalsThatOverlap(t *testing.T) {
 					require.ErrorContains(t, err, testCase.expectedError)
 				}
 			}
-			derived := committee.Record.EndDrain(&committee.Network.Parameters, readiness)
+			derived := committee.Record.EndDrain(&committee.Network.Parameters, readiness, true)
 			require.Equal(t, testCase.expectedError == "", derived != nil)
 		})
 	}
@@ -82,7 +82,7 @@ func TestCancellationNeedsTheTimeoutOrSignatures(t *testing.T) {
 	require.NoError(t, verifier.VerifyCommitteeChange(early))
 
 	readiness := certifyReadiness(committee, drainedInterval{0, timeout}, drainedInterval{0, timeout})
-	due := committee.Record.EndDrain(&committee.Network.Parameters, readiness)
+	due := committee.Record.EndDrain(&committee.Network.Parameters, readiness, true)
 	require.Equal(t, early.Record, due.Record)
 	require.NoError(t, verifier.VerifyCommitteeChange(due))
 	require.NoError(t, verifier.AddEpochChange(committee.CertifyChange(due, protocol.ResultApplied)))
@@ -133,7 +133,7 @@ func TestDrainFieldsHaveOneEncoding(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, &record, decodedRecord)
 
-	last := protocol.Header{ProtocolVersion: protocol.Version3, SwitchesEpoch: true, DrainedSince: 5, Converts: true}
+	last := protocol.Header{ProtocolVersion: protocol.Version3, SwitchesEpoch: true, IsDraining: true, DrainedSince: 5, Converts: true}
 	decodedHeader, err := codec.Decode[protocol.Header](codec.Encode(&last))
 	require.NoError(t, err)
 	require.Equal(t, &last, decodedHeader)

@@ -87,8 +87,10 @@ type Header struct {
 	// PaymentsRoot is the list root of the salted payment entries, which receipts prove.
 	PaymentsRoot Hash
 
-	// The next two fields are zero except in a draining epoch.
+	// The next three fields are zero except in a draining epoch.
 
+	// IsDraining repeats that property of the epoch's record, which a replay from before a trust root lacks.
+	IsDraining bool
 	// DrainedSince, unless it is 0, is the timestamp of the first of the consecutive batches, up to this
 	// one, after which the manifest has covered every chain and listed no unfinished message.
 	DrainedSince Timestamp
@@ -111,6 +113,7 @@ const (
 	flagVersion2
 	flagDrained
 	flagConverts
+	flagDraining
 )
 
 // GetVersion returns the protocol version whose rules the batch follows.
@@ -131,6 +134,7 @@ func (h *Header) NextVersion() uint32 {
 func (h *Header) SetVersionFields(epoch *EpochRecord, body *Body, nonce Salt) {
 	if epoch.HasVersion(Version2) {
 		h.ProtocolVersion, h.Nonce, h.PaymentsRoot = epoch.ProtocolVersion, nonce, body.ComputePaymentsRoot(nonce)
+		h.IsDraining = epoch.IsDraining()
 	}
 }
 
@@ -203,6 +207,9 @@ func (h *Header) encodeFlags() (flags byte) {
 	if h.Converts {
 		flags |= flagConverts
 	}
+	if h.IsDraining {
+		flags |= flagDraining
+	}
 	return flags
 }
 
@@ -221,7 +228,7 @@ func (h *Header) Decode(reader *codec.Reader) {
 	h.ReplayFrom = BatchHeight(reader.ReadUvarint())
 	h.SwitchesEpoch = reader.ReadBool()
 	flags := reader.ReadUint8()
-	if flags >= 2*flagConverts {
+	if flags >= 2*flagDraining {
 		reader.Failf("header has unknown flags %#x", flags)
 	}
 	h.SplitsChecks = flags&flagSplitsChecks != 0
@@ -252,12 +259,12 @@ func (h *Header) Decode(reader *codec.Reader) {
 }
 
 func (h *Header) decodeDrain(reader *codec.Reader, flags byte) {
-	h.DrainedSince, h.Converts = 0, flags&flagConverts != 0
+	h.IsDraining, h.DrainedSince, h.Converts = flags&flagDraining != 0, 0, flags&flagConverts != 0
 	if flags&flagDrained != 0 {
 		h.DrainedSince = Timestamp(reader.ReadInt64())
 	}
-	hasDrain := flags&(flagDrained|flagConverts) != 0
-	if hasDrain && (h.ProtocolVersion != Version3 || h.DrainedSince == 0 || h.Converts && !h.SwitchesEpoch) {
+	isDrained := flags&(flagDrained|flagConverts) != 0
+	if (isDrained || h.IsDraining) && h.ProtocolVersion != Version3 || isDrained && h.DrainedSince == 0 || h.Converts && !h.SwitchesEpoch {
 		reader.Failf("header of protocol version %d has the flags %#x, and is drained since %d", h.GetVersion(), flags, h.DrainedSince)
 	}
 }

@@ -178,7 +178,7 @@ func (r *Replica) commitBatch(batch *engine.Batch, executed *candidate) error {
 	r.delivery.HandleBatch(batch)
 	r.recordDeliveryProgress()
 	r.resolveCheckpointRequests()
-	r.drain.announceCertificate(batch.Certificate)
+	r.drain.announceCertificate(batch.Certificate, r.hasSavedEveryChain)
 	r.notifySubscribers(batch)
 	r.traffic.recordBatch(batch.Body, r.config.Loop.Now())
 	r.timing.FinishBatch(batch.Certificate, len(executed.execution.Authorizations()))

@@ -31,6 +31,12 @@ func (r *Replica) findUnconvertedLedger() engine.ConvertibleExecutor {
 	return ledger
 }
 
+// hasSavedEveryChain reports whether the ledger of version 3 runs every chain, and no save can still stop one.
+func (r *Replica) hasSavedEveryChain() bool {
+	ledger, isConvertible := r.ledger.(engine.ConvertibleExecutor)
+	return isConvertible && !ledger.IsSavingCheckpoints() && len(ledger.ListUnavailable()) == 0
+}
+
 func (c *conversion) schedulePoll() {
 	c.replica.config.Loop.Schedule(conversionPollInterval, func() { c.replica.runTask(c.pollSavepoint) })
 }

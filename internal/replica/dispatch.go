@@ -57,8 +57,10 @@ func (r *Replica) dispatchMessage(from protocol.PublicKey, lane peer.Lane, paylo
 		r.refiller.handleResponse(peerSource{r, from}, content.last, content.batches)
 	case *committeeNotice:
 		r.handleCommitteeNotice(from, content)
-	case *protocol.Certificate:
+	case *drainNotice:
 		r.drain.handleNotice(from, content)
+	case *savedNotice:
+		r.drain.handleSavedNotice(from, content)
 	case *archivedNotice:
 		r.handleArchivedNotice(from, content)
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -168,6 +169,7 @@ func TestVotersRejectABatchThatBreaksTheRulesOfADrain(t *testing.T) {
 		"change_committee operation":           {input: engine.BuildInput{Epoch: &ignored, Operations: replay}},
 		"transfer operation of chain 2":        {input: engine.BuildInput{Epoch: &ignored, Operations: payment}},
 		"conversion flag is false":             {input: engine.BuildInput{Epoch: &ignored, EpochChange: upgrade}},
+		"draining flag is false":               {engine.BuildInput{Epoch: draining}, func(h *protocol.Header) { h.IsDraining = false }},
 		"conversion flag is true":              {engine.BuildInput{Epoch: draining}, func(h *protocol.Header) { h.Converts = true }},
 		"it is drained since 1, expected 0":    {engine.BuildInput{Epoch: draining}, func(h *protocol.Header) { h.DrainedSince = 1 }},
 		"protocol version 4, but is not drain": {engine.BuildInput{Epoch: &ignored, EpochChange: upgrade}, func(h *protocol.Header) { h.Converts = true }},
@@ -177,6 +179,7 @@ func TestVotersRejectABatchThatBreaksTheRulesOfADrain(t *testing.T) {
 		header := &protocol.Header{Epoch: draining.Epoch, Height: parent.Height + 1}
 		built, err := n.ledger.Build(input, header)
 		require.NoError(t, err)
+		header.IsDraining = true
 		if testCase.alterHeader != nil {
 			testCase.alterHeader(header)
 		}
@@ -203,7 +206,7 @@ func TestRepeatedAckCannotEndADrainedInterval(t *testing.T) {
 	header.Height++
 	header.ReplayFrom, header.DrainedSince = header.Height, 0
 	forged := c.committee.CertifyBatch(header, &protocol.Body{IncomingAcks: []protocol.Ack{{Sender: 0, Recipient: 1, Sequence: 1}}})
-	forged.Certificate.Header.Epoch = header.Epoch
+	forged.Certificate.Header.Epoch, forged.Certificate.Header.IsDraining = header.Epoch, true
 	batch, err := n.decodeBatch(forged.Certificate, forged.Summary.Encoded)
 	require.NoError(t, err)
 	_, err = n.ledger.Execute(&batch.Certificate.Header, batch.Body)
@@ -255,11 +258,31 @@ func TestChainWithoutAQuorumAtTheConversionStopsNoOtherChain(t *testing.T) {
 	c.nodes[3].requireBalances(999, 1001, 999, 1001)
 }
 
+func TestDrainIsCancelledIfAtMostFMembersRunAChain(t *testing.T) {
+	for runningIndex := -1; runningIndex < 4; runningIndex++ {
+		t.Run(fmt.Sprint("running on node ", runningIndex), func(t *testing.T) {
+			c := launchVersion3Cluster(t)
+			require.NoError(t, c.nodes[0].submitOperation(c.newTransfer(0, 1, 0)).Err)
+			for index, n := range c.nodes {
+				if index != runningIndex {
+					n.faults.Set(fault.Settings{FailWrites: fault.Rule{Probability: 1, Chain: new(protocol.ChainID(1))}})
+				}
+			}
+			c.startDrain(5)
+
+			require.NoError(t, c.nodes[3].submitOperation(c.newTransfer(2, 3, 0)).Err)
+			require.EqualValues(t, protocol.Version3, c.nodes[3].follower.applied.Header.ProtocolVersion)
+		})
+	}
+}
+
+// The admin chain has the only checkpoint that follows the decision.
 func TestNodesThatAllFailToSaveAChainConvertAfterTheirRestart(t *testing.T) {
 	c := launchVersion3Cluster(t)
 	require.NoError(t, c.nodes[0].submitOperation(c.newTransfer(0, 1, 0)).Err)
-	c.setFaults(fault.Settings{FailWrites: fault.Rule{Probability: 1, Chain: new(protocol.ChainID(1))}})
 	c.startDrain(30)
+	c.waitUntil("upgrade", func() bool { return c.nodes[0].config.Verifier.LatestEpoch().HasVersion(protocol.Version4) })
+	c.setFaults(fault.Settings{FailWrites: fault.Rule{Probability: 1, Chain: new(protocol.AdminChain)}})
 	c.waitForHeaders("last batch of version 3", c.nodes, func(header *protocol.Header) bool { return header.Converts })
 	c.RunFor(2 * conversionRepairTimeout)
 
@@ -268,7 +291,7 @@ func TestNodesThatAllFailToSaveAChainConvertAfterTheirRestart(t *testing.T) {
 		savepoints := versions.ListSavepoints(n.config.Store)
 		require.True(t, savepoints[len(savepoints)-1].Header.Converts)
 		require.Len(t, savepoints[len(savepoints)-1].Unsaved, 1)
-		require.ErrorContains(t, n.Status().Err, "cannot convert to protocol version 4 while chain 1 is stopped")
+		require.ErrorContains(t, n.Status().Err, fmt.Sprintf("cannot convert to protocol version 4 while chain %d is stopped", protocol.AdminChain))
 		n.restartProcess()
 	}
 	c.waitForVersion4(c.nodes...)

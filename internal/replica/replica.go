@@ -152,7 +152,7 @@ func (r *Replica) runMaintenance() {
 		r.refuseBlockedCheckpointRequests()
 		r.forwardCheckpointRequests()
 		r.checkCheckpointAge()
-		r.drain.announceCertificate(r.follower.applied)
+		r.drain.repeatAnnouncements(r.follower.applied, r.hasSavedEveryChain)
 		if dueTime, isDue := r.drain.findDueTime(&r.follower.applied.Header); isDue {
 			r.suspectLeaderOfDelay(dueTime)
 		}

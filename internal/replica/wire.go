@@ -39,6 +39,7 @@ const (
 	kindStateAnswer
 	kindTipNotice
 	kindDrainNotice
+	kindSavedNotice
 )
 
 type message interface {
@@ -81,7 +82,9 @@ func decodeMessage(payload []byte) (message, error) {
 	case kindCommitteeNotice:
 		content = &committeeNotice{}
 	case kindDrainNotice:
-		content = &protocol.Certificate{}
+		content = &drainNotice{}
+	case kindSavedNotice:
+		content = &savedNotice{}
 	case kindRangeRequest:
 		content = &rangeRequest{}
 	case kindRangeResponse:

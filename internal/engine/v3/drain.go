@@ -67,6 +67,8 @@ func (x *Executor) checkDrain(header *protocol.Header, executed *execution) erro
 		return err
 	}
 	switch converts := isConversion(epoch, executed.body.FindEpochChange()); {
+	case header.IsDraining != epoch.IsDraining():
+		err = fmt.Errorf("its draining flag is %t, expected %t", header.IsDraining, epoch.IsDraining())
 	case header.DrainedSince != drainedSince:
 		err = fmt.Errorf("it is drained since %d, expected %d", header.DrainedSince, drainedSince)
 	case header.Converts != converts:

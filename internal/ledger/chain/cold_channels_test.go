@@ -87,6 +87,16 @@ func TestCheckpointsMoveABoundedRangeOfChannelsInTurn(t *testing.T) {
 	requireCounts(channelCount/coldPerRecentChannel, channelCount)
 }
 
+func TestCheckpointOfADrainMovesNoChannel(t *testing.T) {
+	l := newTestLedger(t)
+	l.creditMerchant(maxMovedChannels, 1)
+	for _, isDraining := range []bool{true, false} {
+		l.context.IsDraining = isDraining
+		l.checkpointAndRestore(merchantChain)
+		require.Equal(t, isDraining, l.getChain(merchantChain).voter.CountEntries(MapColdChannels) == 0)
+	}
+}
+
 func TestVoterChecksTheSequencesOfColdChannelsThatReplayTrusts(t *testing.T) {
 	for name, executeBlock := range map[string]func(*testLedger, protocol.Sequence){
 		"received": func(l *testLedger, sequence protocol.Sequence) { l.creditMerchant(2, sequence) },

@@ -15,6 +15,8 @@ type Context struct {
 	Epoch       *protocol.EpochRecord
 	BatchHeight protocol.BatchHeight
 	Timestamp   protocol.Timestamp
+	// IsDraining is protocol.Header.IsDraining.
+	IsDraining bool
 	// TrustsSequences lets re-execution take from the block each sequence that only the cold
 	// channels could confirm. Set it only for a certified batch, in which a quorum has checked them.
 	TrustsSequences bool

@@ -78,7 +78,7 @@ func DeriveState(
 	roots, state.Record = partition.DescribeConverted(parameters, last.Partition, log, last.Timestamp)
 
 	state.Header = *last
-	state.Header.DrainedSince, state.Header.Converts = 0, false
+	state.Header.IsDraining, state.Header.DrainedSince, state.Header.Converts = false, 0, false
 	state.Header.ProtocolVersion, state.Header.ManifestRoot = protocol.Version4, state.Manifest.Root()
 	state.Header.MessagesRoot, state.Header.StateHash = roots.Streams, roots.State
 	return state, nil
