@@ -3189,6 +3189,13 @@ components:
         cpu:
           title: cpu
           $ref: '#/components/schemas/cairn.v1.CpuStatus'
+        maxLiveHeapBytes:
+          type:
+            - integer
+            - string
+          title: max_live_heap_bytes
+          format: int64
+          description: The part of memory_limit above which the node admits no operations. It is 0 from earlier releases.
       title: NodeStatus
       additionalProperties: false
       description: NodeStatus is what one node reports about itself.

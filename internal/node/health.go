@@ -94,7 +94,7 @@ func (n *node) describeHost(status *cairnv1.NodeStatus) {
 	status.StorageFailed, status.Draining, status.Reservations = n.hasStorageFailure(), n.reservations.IsDraining(), n.reservations.ListReservations()
 	status.DiskFull = n.hasFullDisk()
 	status.ExpiredReservations = n.reservations.ListExpiredReservations()
-	status.Cpu = n.describeCPU()
+	status.Cpu, status.MaxLiveHeapBytes = n.describeCPU(), n.tuning.Runtime.MaxLiveHeapBytes
 	if usage := n.diskUsage.Load(); usage != nil {
 		status.DiskFreeBytes, status.DiskSizeBytes = usage.AvailBytes, usage.TotalBytes
 	}

@@ -31,9 +31,10 @@ type NodeReport struct {
 type Survey struct {
 	Committee      *protocol.EpochRecord
 	PartitionCount int
-	// CheckpointInterval and MaxClockSkew are those of the genesis file.
+	// CheckpointInterval, MaxClockSkew and OutcomeRetention are those of the genesis file.
 	CheckpointInterval time.Duration
 	MaxClockSkew       time.Duration
+	OutcomeRetention   time.Duration
 	// OutgoingMembers, if set, are those of the epoch before Committee.
 	OutgoingMembers []protocol.Member
 	Nodes           []NodeReport
@@ -44,6 +45,7 @@ func NewSurvey(network *client.Client) *Survey {
 	return &Survey{
 		Committee: network.LatestEpoch(), PartitionCount: network.Network().PartitionCount,
 		CheckpointInterval: network.Network().CheckpointInterval, MaxClockSkew: network.Network().MaxClockSkew,
+		OutcomeRetention: network.Network().OutcomeRetention,
 	}
 }
 

@@ -150,8 +150,10 @@ type NodeStatus struct {
 	// The highest protocol version that the node's build executes. Builds without version 3 report 0.
 	MaxProtocolVersion uint32     `protobuf:"varint,47,opt,name=max_protocol_version,json=maxProtocolVersion,proto3" json:"max_protocol_version,omitempty"`
 	Cpu                *CpuStatus `protobuf:"bytes,60,opt,name=cpu,proto3" json:"cpu,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The part of memory_limit above which the node admits no operations. It is 0 from earlier releases.
+	MaxLiveHeapBytes uint64 `protobuf:"varint,42,opt,name=max_live_heap_bytes,json=maxLiveHeapBytes,proto3" json:"max_live_heap_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -308,6 +310,13 @@ func (x *NodeStatus) GetCpu() *CpuStatus {
 		return x.Cpu
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetMaxLiveHeapBytes() uint64 {
+	if x != nil {
+		return x.MaxLiveHeapBytes
+	}
+	return 0
 }
 
 // CpuStatus describes the last 8 seconds of the CPUs that the node may use.
@@ -1707,7 +1716,7 @@ const file_cairn_v1_status_proto_rawDesc = "" +
 	"\x10_timing_since_us\"r\n" +
 	"\x11GetStatusResponse\x12,\n" +
 	"\x06status\x18\x01 \x01(\v2\x14.cairn.v1.NodeStatusR\x06status\x12/\n" +
-	"\x06timing\x18\x02 \x01(\v2\x17.cairn.v1.TimingRecordsR\x06timing\"\xb8\x06\n" +
+	"\x06timing\x18\x02 \x01(\v2\x17.cairn.v1.TimingRecordsR\x06timing\"\xe7\x06\n" +
 	"\n" +
 	"NodeStatus\x12\"\n" +
 	"\x04node\x18\x01 \x01(\v2\x0e.cairn.v1.NodeR\x04node\x12\x1d\n" +
@@ -1730,7 +1739,8 @@ const file_cairn_v1_status_proto_rawDesc = "" +
 	"\bdraining\x18# \x01(\bR\bdraining\x12H\n" +
 	"\x14expired_reservations\x18. \x03(\v2\x15.cairn.v1.ReservationR\x13expiredReservations\x120\n" +
 	"\x14max_protocol_version\x18/ \x01(\rR\x12maxProtocolVersion\x12%\n" +
-	"\x03cpu\x18< \x01(\v2\x13.cairn.v1.CpuStatusR\x03cpu\x1aA\n" +
+	"\x03cpu\x18< \x01(\v2\x13.cairn.v1.CpuStatusR\x03cpu\x12-\n" +
+	"\x13max_live_heap_bytes\x18* \x01(\x04R\x10maxLiveHeapBytes\x1aA\n" +
 	"\x13WarningsByKindEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb1\x01\n" +
