@@ -55,7 +55,7 @@ func NewPartitionScope(network protocol.Hash, id protocol.PartitionID) CursorSco
 
 // FormatToken returns the token that resumes after cursor.
 func (s CursorScope) FormatToken(cursor Cursor) string {
-	return strings.TrimSuffix(fmt.Sprintf("%d.%s.%s.%s", cursor.Height, s.subject, s.network, cursor.HashPrefix), ".")
+	return strings.TrimSuffix(strconv.FormatUint(cursor.Height, 10)+"."+s.subject+"."+s.network+"."+cursor.HashPrefix, ".")
 }
 
 // ResolveCursor returns the cursor in token, or that at height if token is empty.

@@ -7,8 +7,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/formats"
+	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 )
 
 // cachedBatchLifetime is how long a blockCache keeps a batch that no stream reads.
@@ -79,6 +81,11 @@ func (c *blockCache) loadBatch(key batchKey, read func() (formats.BlockIndex, er
 	return batch, batch.err
 }
 
+// addBatch indexes a batch of p while it is still decoded. After an error, a stream reads it again and reports that.
+func (c *blockCache) addBatch(p *partition, batch *engine.Batch) {
+	_, _ = c.loadBatch(batchKey{p.id, batch.Certificate.Header.Height}, func() (formats.BlockIndex, error) { return p.indexBatch(batch) })
+}
+
 // removeUnused evicts the batches that no stream has read since cachedBatchLifetime before now.
 func (c *blockCache) removeUnused(now time.Time) {
 	c.mutex.Lock()
@@ -94,10 +101,17 @@ func (c *blockCache) removeLocked(element *list.Element) {
 	c.byteCount -= removed.byteCount
 }
 
+func (p *partition) indexBatch(batch *engine.Batch) (formats.BlockIndex, error) {
+	if body, isDecoded := batch.Body.(interface{ UnwrapVersion4() *v4.Batch }); isDecoded {
+		return formats.IndexOriginal(p.network, batch.Certificate, body.UnwrapVersion4()), nil
+	}
+	return formats.NewBlockIndex(p.network, batch.Certificate, batch.Body.Encoded())
+}
+
 // readBlockIndex returns the index of a batch that has been applied.
 func (p *partition) readBlockIndex(height protocol.BatchHeight) (index formats.BlockIndex, err error) {
 	if batch := p.findRecentBatch(height); batch != nil {
-		return formats.NewBlockIndex(p.network, batch.Certificate, batch.Body.Encoded())
+		return p.indexBatch(batch)
 	}
 	err = p.replica.VisitBatch(height, func(certificate *protocol.Certificate, body []byte) (err error) {
 		index, err = formats.NewBlockIndex(p.network, certificate, bytes.Clone(body))

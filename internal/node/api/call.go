@@ -119,6 +119,8 @@ type responseWriter struct {
 	timeout         time.Duration
 	watchdog        *time.Timer
 	hasBufferedData bool
+	// hasMoreMessages suppresses the flush after a message that another follows at once.
+	hasMoreMessages bool
 	// releaseReadSlot precedes each write, so that no read slot is held while the client is slow.
 	releaseReadSlot func()
 	// slotDeadline is the end of the turn with the read slot, or zero without one.
@@ -142,6 +144,9 @@ func (w *responseWriter) Write(data []byte) (total int, err error) {
 
 // Flush implements http.Flusher.
 func (w *responseWriter) Flush() {
+	if w.hasMoreMessages {
+		return
+	}
 	defer w.watchdog.Stop()
 	w.hasBufferedData = false
 	w.watchdog.Reset(w.timeout)

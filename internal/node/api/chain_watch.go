@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
+	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -18,8 +18,6 @@ import (
 )
 
 const (
-	// idleWatchInterval is the time after which a stream without new blocks checks its node and sends a response.
-	idleWatchInterval = time.Second
 	// maxUpdateBytes ends a response of WatchChains.
 	maxUpdateBytes = 128 << 10
 	// minUnsentBytes is how much a stream builds before it writes, which ends its turn with the read slot. Each chain
@@ -73,18 +71,13 @@ func (w *chainWatch) serveStream(ctx context.Context, p *partition) error {
 	}
 	subscription, cancel := p.watches.subscribe(ids)
 	defer cancel()
-	idleTimer := time.NewTimer(idleWatchInterval)
-	defer idleTimer.Stop()
+	defer context.AfterFunc(ctx, func() { async.SendSignal(subscription.notify) })() // A select would cost each round more.
 	for changed := ids; ; {
 		if err := w.runRound(ctx, changed, minimum); err != nil {
 			return err
 		}
-		idleTimer.Reset(idleWatchInterval)
-		select {
-		case <-ctx.Done():
+		if <-subscription.notify; ctx.Err() != nil {
 			return ctx.Err()
-		case <-subscription.notify:
-		case <-idleTimer.C:
 		}
 		var height protocol.BatchHeight
 		changed, height = subscription.takeChanges()
@@ -112,7 +105,7 @@ func (w *chainWatch) runRound(ctx context.Context, ids []protocol.ChainID, minim
 	heights, err := w.findBatches(ctx, walks)
 	if err == nil {
 		err = w.queueBatches(ctx, walks, heights)
-		err = cmp.Or(w.flushUpdates(), err) // The client gets the blocks before a batch that cannot be read.
+		err = cmp.Or(w.flushUpdates(ctx), err) // The client gets the blocks before a batch that cannot be read.
 	}
 	if err != nil {
 		return err
@@ -257,18 +250,21 @@ func (w *chainWatch) queueBatches(ctx context.Context, walks []*chainWalk, heigh
 }
 
 // queueUpdates passes updates to sendUpdates now, or together with later ones.
-func (w *chainWatch) queueUpdates(updates []*cairnv1.WatchChainResponse, byteCount int64) error {
+func (w *chainWatch) queueUpdates(ctx context.Context, updates []*cairnv1.WatchChainResponse, byteCount int64) error {
 	w.unsent, w.unsentBytes = append(w.unsent, updates), w.unsentBytes+byteCount
 	if w.unsentBytes < minUnsentBytes+int64(len(w.cursors))*itemBytes/4 {
 		return nil
 	}
-	return w.flushUpdates()
+	return w.flushUpdates(ctx)
 }
 
-func (w *chainWatch) flushUpdates() error {
-	unsent := w.unsent
+// flushUpdates sends the queued responses with as few writes as their size allows.
+func (w *chainWatch) flushUpdates(ctx context.Context) error {
+	unsent, writer := w.unsent, getCall(ctx).writer
 	w.unsent, w.unsentBytes = nil, 0
-	for _, updates := range unsent {
+	defer func() { writer.hasMoreMessages = false }()
+	for index, updates := range unsent {
+		writer.hasMoreMessages = index < len(unsent)-1
 		if err := w.sendUpdates(updates); err != nil {
 			return err
 		}
@@ -286,7 +282,7 @@ func (w *chainWatch) queueBlocks(ctx context.Context, batch *cachedBatch, ids []
 			continue
 		}
 		if byteCount >= maxUpdateBytes {
-			if err := w.queueUpdates(updates, byteCount); err != nil {
+			if err := w.queueUpdates(ctx, updates, byteCount); err != nil {
 				return err
 			}
 			if err := renewStreamSlot(ctx); err != nil {
@@ -301,7 +297,10 @@ func (w *chainWatch) queueBlocks(ctx context.Context, batch *cachedBatch, ids []
 		updates = append(updates, update)
 		byteCount += estimateBlockBytes(blocks[0].Block)
 	}
-	return w.queueUpdates(updates, byteCount)
+	if len(updates) == 0 {
+		return w.sendUpdates(nil)
+	}
+	return w.queueUpdates(ctx, updates, byteCount)
 }
 
 // describeBlocks returns the response for all blocks of one chain in batch.

@@ -18,6 +18,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/clientlib/apitls"
 	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/node/access"
 	"github.com/corvane-pay/cairn/internal/node/budget"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -121,7 +122,9 @@ func NewServer(config Config) *Server {
 			p.credits.indexBatches(s.ctx)
 		})
 		s.tasks.Go(func() { p.credits.traceWaiters(s.ctx, creditLookup{s, p}) })
-		s.tasks.Go(func() { p.watches.dispatchBatches(s.ctx) })
+		s.tasks.Go(func() {
+			p.watches.dispatchBatches(s.ctx, func(batch *engine.Batch) { s.watchedBatches.addBatch(p, batch) })
+		})
 		s.tasks.Go(func() { p.monitorServing(s.ctx) })
 		if index := config.HistoryIndexes[p.id]; index != nil {
 			s.tasks.Go(func() { p.maintainIndex(s.ctx, index, config.Logger) })

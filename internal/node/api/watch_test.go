@@ -38,6 +38,7 @@ func TestBatchWakesOnlyTheStreamsOfItsChains(t *testing.T) {
 	idle, cancelIdle := index.subscribe([]protocol.ChainID{4})
 	index.dispatchBatch(certifyBlocks(1, 1, 5))
 	index.dispatchBatch(certifyBlocks(2, 1, 3))
+	require.Equal(t, 1, index.wakeStreams(time.Now().Add(-idleWatchInterval)))
 	require.Len(t, busy.notify, 1)
 	require.Empty(t, idle.notify)
 	changed, height := busy.takeChanges()
@@ -45,12 +46,35 @@ func TestBatchWakesOnlyTheStreamsOfItsChains(t *testing.T) {
 	require.EqualValues(t, 2, height)
 
 	index.dispatchBatch(certifyBlocks(9)) // A restore has skipped batches.
+	require.Equal(t, 2, index.wakeStreams(time.Now()))
 	require.Len(t, idle.notify, 1)
 	changed, _ = busy.takeChanges()
 	require.ElementsMatch(t, []protocol.ChainID{1, 2, 3}, changed)
 	cancelBusy()
 	cancelIdle()
 	require.Empty(t, index.subscriptions)
+}
+
+func TestIdleStreamIsWokenOncePerIntervalUntilItIsCanceled(t *testing.T) {
+	index := newWatchIndex()
+	busy, _ := index.subscribe([]protocol.ChainID{1})
+	idle, cancelIdle := index.subscribe([]protocol.ChainID{2})
+	start := idle.wokenAt
+	require.True(t, index.dispatchBatch(certifyBlocks(1, 1)))
+	require.False(t, index.dispatchBatch(certifyBlocks(2, 3)))
+	require.Equal(t, 1, index.wakeStreams(start.Add(idleWatchInterval/2)))
+	<-busy.notify
+	dueTime, _ := index.findDueTime()
+	require.Equal(t, start.Add(idleWatchInterval), dueTime)
+	require.Equal(t, 1, index.wakeStreams(dueTime))
+	require.Len(t, idle.notify, 1)
+	require.Empty(t, busy.notify)
+
+	index.dispatchBatch(certifyBlocks(3, 2))
+	cancelIdle()
+	index.wakeStreams(dueTime)
+	require.Equal(t, 1, index.wakeStreams(dueTime.Add(idleWatchInterval)))
+	require.Len(t, busy.notify, 1)
 }
 
 func TestStreamsShareOneReadOfABatch(t *testing.T) {

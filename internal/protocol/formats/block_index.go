@@ -29,10 +29,15 @@ func NewBlockIndex(network *protocol.Network, certificate *protocol.Certificate,
 	if err != nil {
 		return nil, err
 	}
+	return IndexOriginal(network, certificate, original), nil
+}
+
+// IndexOriginal is NewBlockIndex for a batch that has been checked against certificate. It does not retain original.
+func IndexOriginal(network *protocol.Network, certificate *protocol.Certificate, original *v4.Batch) BlockIndex {
 	blockCount := len(original.Blocks)
 	index := &originalIndex{
 		certificate: certificate, tree: merkle.NewListTree(slices.Clone(original.BlockHashes)),
-		chains: make([]protocol.ChainID, blockCount), offsets: make([]blockOffsets, 1, blockCount+1), blocks: make([]byte, 0, len(encoded)),
+		chains: make([]protocol.ChainID, blockCount), offsets: make([]blockOffsets, 1, blockCount+1), blocks: make([]byte, 0, len(original.Encoded)),
 	}
 	for _, outgoing := range original.IterateOutgoing(&network.Parameters) {
 		block := &original.Blocks[len(index.offsets)-1]
@@ -42,7 +47,7 @@ func NewBlockIndex(network *protocol.Network, certificate *protocol.Certificate,
 		}
 		index.offsets = append(index.offsets, blockOffsets{uint32(len(index.blocks)), uint32(len(index.sequences))})
 	}
-	return index, nil
+	return index
 }
 
 // originalIndex is the BlockIndex of version 4. It keeps the blocks encoded, which takes about a quarter of the memory.
