@@ -98,12 +98,14 @@ func (q *balanceQueue) joinRead(id ChainID) (read *sharedBalanceRead, index int)
 
 // sendReads starts the reads until ctx ends, and then the remaining ones, which fail.
 func (q *balanceQueue) sendReads(ctx context.Context) {
+	var window answerWindow
 	for isClosed := false; !isClosed; {
 		select {
 		case <-ctx.Done():
 			isClosed = true
 		case <-q.notify:
 			q.waitForCallers(ctx)
+			window.waitForRoom(ctx)
 		}
 		q.mutex.Lock()
 		reads := q.unsent
@@ -113,6 +115,26 @@ func (q *balanceQueue) sendReads(ctx context.Context) {
 			read.releaseReference()
 			q.client.tasks.Go(func() { read.fetchBalances(read.ctx) })
 		}
+		if len(reads) > 0 {
+			window.addRound(reads[0].attested)
+		}
+	}
+}
+
+// answerWindow holds, oldest first, a channel for each of the latest rounds of requests, which its first answer closes.
+type answerWindow [maxUnansweredBalanceRounds]<-chan struct{}
+
+func (w *answerWindow) addRound(answered <-chan struct{}) {
+	copy(w[:], w[1:])
+	w[len(w)-1] = answered
+}
+
+// waitForRoom returns once the oldest round has its answer, or after maxBalanceBacklogDelay.
+func (w *answerWindow) waitForRoom(ctx context.Context) {
+	if w[0] != nil {
+		ctx, cancel := context.WithTimeout(ctx, maxBalanceBacklogDelay)
+		defer cancel()
+		_ = waitForSignal(ctx, w[0]) // The next round starts in either case.
 	}
 }
 

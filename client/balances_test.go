@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -131,6 +132,24 @@ func TestConcurrentBalanceReadsShareOneRequestAndFailSeparately(t *testing.T) {
 	callers.Wait()
 	require.EqualValues(t, 1, first.callCount.Load())
 	require.Positive(t, first.proofCount.Load()+second.proofCount.Load())
+}
+
+func TestBalanceRequestsWaitWhileEarlierOnesAreUnanswered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var window answerWindow
+		measureWait := func() time.Duration {
+			start := time.Now()
+			window.waitForRoom(t.Context())
+			return time.Since(start)
+		}
+		first := make(chan struct{})
+		window.addRound(first)
+		require.Zero(t, measureWait())
+		window.addRound(make(chan struct{}))
+		require.Equal(t, maxBalanceBacklogDelay, measureWait())
+		time.AfterFunc(time.Millisecond, func() { close(first) })
+		require.Equal(t, time.Millisecond, measureWait())
+	})
 }
 
 func waitForQueuedCallers(queue *balanceQueue, expectedCount int64) {

@@ -20,6 +20,10 @@ const (
 	// A request waits for further reads until none has arrived for balanceArrivalTimeout, and for maxBalanceDelay at most.
 	balanceArrivalTimeout = time.Millisecond
 	maxBalanceDelay       = 5 * time.Millisecond
+	// It also waits, for up to maxBalanceBacklogDelay, while maxUnansweredBalanceRounds earlier ones have no answer. So a
+	// node that slows reads gets fewer and larger requests, which cost it less. See journal/pipelined-reads.md.
+	maxUnansweredBalanceRounds = 2
+	maxBalanceBacklogDelay     = 100 * time.Millisecond
 	// maxConcurrentBalanceCalls bounds the requests of one GetBalances, and the single chains that one of them proves at a time.
 	maxConcurrentBalanceCalls = 8
 )
