@@ -15,6 +15,7 @@ An entry without a note applies to every protocol version. The code of versions 
 | [The engine of protocol version 4](version-4-engine.md) | Version 4 |
 | [Controls, holds and idempotency keys](account-rules.md) | Version 4 |
 | [The size and the default lifetime of idempotency keys](idempotency-keys.md) | Version 4 |
+| [An index of references](reference-index.md) | Version 4 |
 | [The interfaces between a node and a protocol version](engine-interfaces.md) | |
 | [Streams between partitions](streams.md) | Version 4 |
 | [The inbox](inboxes.md) | Version 4 |

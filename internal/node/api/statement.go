@@ -90,16 +90,15 @@ func (w *statementWriter) writeStatement(ctx context.Context, p *partition) erro
 	if err != nil {
 		return err
 	}
-	balance, skipCount := current.State().Balance-statement.BalanceChange, w.request.SkipRows
-	sendErr := w.sendResponse(&cairnv1.StreamStatementResponse{Period: &cairnv1.StatementPeriod{ToMs: to, OpeningBalance: uint64(balance)}})
-	err = statement.VisitEntries(protocol.Timestamp(to), func(entry *history.Entry) bool {
-		balance += entry.ComputeBalanceChange()
+	opening, skipCount := current.State().Balance-statement.BalanceChange, w.request.SkipRows
+	sendErr := w.sendResponse(&cairnv1.StreamStatementResponse{Period: &cairnv1.StatementPeriod{ToMs: to, OpeningBalance: uint64(opening)}})
+	err = statement.VisitMatches(protocol.Timestamp(to), w.request.Reference, func(entry *history.Entry, change protocol.Amount) bool {
 		switch {
 		case !entry.HasPaymentFields() || !apiconv.IsRowSelected(w.request, entry.Event.Kind != 0, entry.Message.Data):
 		case skipCount > 0:
 			skipCount--
 		default:
-			if w.rows = append(w.rows, describeRow(entry, balance)); len(w.rows) == maxPageItems {
+			if w.rows = append(w.rows, describeRow(entry, opening+change)); len(w.rows) == maxPageItems {
 				sendErr = w.flushRows()
 			}
 		}

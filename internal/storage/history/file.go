@@ -91,14 +91,19 @@ type footer struct {
 	// origin is the first batch of the cumulative totals. A part lists every chain with an entry since then. A window has 0.
 	origin protocol.BatchHeight
 	pages  []pageRef
+	// referenceTables ascends by chain. The files of 0e0bb7a end before it.
+	referenceTables []referenceTable
 }
 
 func (f *footer) AppendTo(buffer []byte) []byte {
-	return codec.AppendList(codec.AppendUvarint(buffer, f.origin), f.pages)
+	return codec.AppendList(codec.AppendList(codec.AppendUvarint(buffer, f.origin), f.pages), f.referenceTables)
 }
 
 func (f *footer) Decode(reader *codec.Reader) {
 	f.origin, f.pages = protocol.BatchHeight(reader.ReadUvarint()), codec.ReadList[pageRef](reader, math.MaxInt32)
+	if reader.Remaining() > 0 {
+		f.referenceTables = codec.ReadList[referenceTable](reader, math.MaxInt32)
+	}
 }
 
 // findPage returns the first page that can hold a row of chain at or after from.
@@ -126,6 +131,7 @@ type fileWriter struct {
 	page       pageRef
 	pageWeight int
 	change     protocol.Amount
+	references referenceCollector
 }
 
 func newFileWriter(file *indexFile, output io.Writer, origin protocol.BatchHeight) *fileWriter {
@@ -146,11 +152,13 @@ func (w *fileWriter) addRow(chain protocol.ChainID, entry *Entry) {
 	}
 	w.addWeight(chain, entry.Timestamp)
 	w.encoder.addRow(entry)
+	w.references.addRow(len(w.footer.pages), w.change, entry.Message.Data)
 	w.change += entry.ComputeBalanceChange()
 }
 
 // finishChain follows the rows of chain. earlierTotal is its cumulative total before the file.
 func (w *fileWriter) finishChain(chain protocol.ChainID, earlierTotal protocol.Amount) {
+	w.finishReferences(chain)
 	totals := chainTotals{change: w.change}
 	if w.file.isPart {
 		totals.cumulative = earlierTotal + w.change

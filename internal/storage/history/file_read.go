@@ -123,14 +123,19 @@ func (x *Index) loadFooter(ctx context.Context, file *indexFile) (*footer, error
 	return loaded, err
 }
 
+func readVerifiedRange(read rangeReader, ref *pageRef) ([]byte, error) {
+	content, err := read(ref.offset, ref.length)
+	if err == nil && sha256.Sum256(content) != ref.hash {
+		err = fmt.Errorf("%w: the page at offset %d does not match its hash", errInvalidFile, ref.offset)
+	}
+	return content, err
+}
+
 func (x *Index) loadPage(ctx context.Context, file *indexFile, ref *pageRef) (*pageDecoder, error) {
 	return readCopies(ctx, x, file, func(read rangeReader) (*pageDecoder, error) {
-		page, err := read(ref.offset, ref.length)
+		page, err := readVerifiedRange(read, ref)
 		if err != nil {
 			return nil, err
-		}
-		if sha256.Sum256(page) != ref.hash {
-			return nil, fmt.Errorf("%w: the page at offset %d does not match its hash", errInvalidFile, ref.offset)
 		}
 		return newPageDecoder(page, file.getBaseEntry())
 	})
@@ -154,7 +159,12 @@ func (x *Index) openCursor(ctx context.Context, file *indexFile, chain, lastChai
 		return nil, err
 	}
 	pages := loaded.pages[:min(len(loaded.pages), loaded.findPage(lastChain, math.MaxInt64)+1)]
-	cursor := &fileCursor{index: x, file: file, pages: pages[loaded.findPage(chain, from):], origin: loaded.origin}
+	return x.openPages(ctx, file, loaded, pages[loaded.findPage(chain, from):], chain)
+}
+
+// openPages returns a cursor at the first run of chain, or of a later one, in pages of loaded.
+func (x *Index) openPages(ctx context.Context, file *indexFile, loaded *footer, pages []pageRef, chain protocol.ChainID) (_ *fileCursor, err error) {
+	cursor := &fileCursor{index: x, file: file, pages: pages, origin: loaded.origin}
 	for err = cursor.nextRun(ctx); err == nil && cursor.decoder != nil && cursor.decoder.run.chain < chain; {
 		err = cursor.nextRun(ctx)
 	}

@@ -229,7 +229,7 @@ func (a *testArchive) requireCorrectPeriod(reader *Reader, id protocol.ChainID, 
 	require.NoError(a.t, err)
 	require.Equal(a.t, expectedSum, statement.BalanceChange)
 	actual = nil
-	require.NoError(a.t, statement.VisitEntries(to, addEntry))
+	require.NoError(a.t, statement.VisitMatches(to, nil, func(entry *Entry, _ protocol.Amount) bool { return addEntry(entry) }))
 	require.True(a.t, slices.EqualFunc(expected, actual, isEqual), "the statement has %d entries, expected %d", len(actual), len(expected))
 }
 

@@ -31,18 +31,8 @@ type Reader struct {
 // chain id with a timestamp in [from, to). visit must not retain its argument. The
 // error wraps storage.ErrPruned if a missing batch could hold such an entry.
 func (r *Reader) VisitEntries(id protocol.ChainID, from, to protocol.Timestamp, visit func(*Entry) bool) error {
-	return r.visitPeriod(id, from, to, nil, visit)
-}
-
-func (r *Reader) visitPeriod(id protocol.ChainID, from, to protocol.Timestamp, mayHaveBlock func(protocol.BatchHeight) bool, visit func(*Entry) bool) error {
-	start, err := r.findStart(r.Index.listFiles(), from)
-	for errors.Is(err, errFileRemoved) {
-		start, err = r.findStart(r.Index.listFiles(), from)
-	}
-	if err != nil {
-		return err
-	}
-	return r.scanEntries(id, protocol.BatchRange{First: start, Last: r.LastHeight}, from, to, mayHaveBlock, visit)
+	scan := &entryScan{Reader: r, chain: id, from: from, to: to, visit: visit}
+	return scan.scanPeriod()
 }
 
 // findStart returns a height below which every batch is known to be earlier than from. The
@@ -65,26 +55,36 @@ func (r *Reader) verifyFile(file *indexFile) (err error) {
 	return err
 }
 
-// entryScan is the state of one scanEntries.
+// entryScan visits the entries of one chain in a period.
 type entryScan struct {
 	*Reader
-	chain        protocol.ChainID
-	from, to     protocol.Timestamp
+	chain    protocol.ChainID
+	from, to protocol.Timestamp
+	// mayHaveBlock, if set, selects the batches to read where no file covers them.
 	mayHaveBlock func(protocol.BatchHeight) bool
 	visit        func(*Entry) bool
+	// search, if set, is the receiver of visit, which then needs only the pages with its reference.
+	search *referenceSearch
 	// remaining holds the batches with unvisited entries. visitedCount entries of its first have been visited.
 	remaining    protocol.BatchRange
 	visitedCount int
 	isDone       bool
 }
 
-// scanEntries is VisitEntries for the batches of heights. Where no file covers them, it reads those that mayHaveBlock, which may be nil, accepts.
-func (r *Reader) scanEntries(
-	id protocol.ChainID, heights protocol.BatchRange, from, to protocol.Timestamp, mayHaveBlock func(protocol.BatchHeight) bool, visit func(*Entry) bool,
-) (err error) {
-	s := &entryScan{Reader: r, chain: id, from: from, to: to, mayHaveBlock: mayHaveBlock, visit: visit, remaining: heights}
-	for err == nil && !s.isDone && s.remaining.First <= s.remaining.Last {
-		files := r.Index.listFiles()
+func (s *entryScan) scanPeriod() error {
+	start, err := s.findStart(s.Index.listFiles(), s.from)
+	for errors.Is(err, errFileRemoved) {
+		start, err = s.findStart(s.Index.listFiles(), s.from)
+	}
+	if err != nil {
+		return err
+	}
+	return s.scanHeights(protocol.BatchRange{First: start, Last: s.LastHeight})
+}
+
+func (s *entryScan) scanHeights(heights protocol.BatchRange) (err error) {
+	for s.remaining = heights; err == nil && !s.isDone && s.remaining.First <= s.remaining.Last; {
+		files := s.Index.listFiles()
 		switch index := findFile(files, s.remaining.First); {
 		case index == len(files):
 			if !s.scanTail() {
@@ -94,7 +94,7 @@ func (r *Reader) scanEntries(
 			err = s.scanBatches(min(s.remaining.Last, files[index].First-1))
 		default:
 			if err = s.scanFile(files[index]); err == nil || errors.Is(err, errFileRemoved) {
-				err = r.ReportProgress()
+				err = s.ReportProgress()
 			}
 		}
 	}
@@ -116,12 +116,20 @@ func (s *entryScan) newVisitor() func(*Entry) bool {
 			return true
 		}
 		s.visitedCount++
-		s.isDone = entry.BatchHeight > s.remaining.Last || entry.Timestamp >= s.to || !s.visit(entry)
-		return !s.isDone
+		return s.visitEntry(entry)
 	}
 }
 
+// visitEntry ends the scan at the first entry after its range.
+func (s *entryScan) visitEntry(entry *Entry) bool {
+	s.isDone = entry.BatchHeight > s.remaining.Last || entry.Timestamp >= s.to || !s.visit(entry)
+	return !s.isDone
+}
+
 func (s *entryScan) scanFile(file *indexFile) error {
+	if isSearched, err := s.searchFile(file); isSearched || err != nil {
+		return err
+	}
 	cursor, err := s.Index.openCursor(s.Context, file, s.chain, s.chain, s.from)
 	if err == nil {
 		_, err = cursor.visitChain(s.Context, s.chain, s.newVisitor())

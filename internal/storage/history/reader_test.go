@@ -270,7 +270,7 @@ func BenchmarkHistoryLength(b *testing.B) {
 				a.index.footers.Purge()
 				statement, err := reader.OpenStatement(7, findLatestBatch(7, reader.LastHeight), 10)
 				require.NoError(b, err)
-				require.NoError(b, statement.VisitEntries(10+periodParts*partBatches/3, func(*Entry) bool { return true }))
+				require.NoError(b, statement.VisitMatches(10+periodParts*partBatches/3, nil, func(*Entry, protocol.Amount) bool { return true }))
 			}
 		})
 		b.Run(fmt.Sprintf("lookup/%dx", factor), func(b *testing.B) {

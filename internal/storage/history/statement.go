@@ -55,8 +55,12 @@ func (s *Statement) addIndexedEntries() (err error) {
 		return nil
 	}
 	// Only the first file can hold entries before from.
-	heights := protocol.BatchRange{First: s.tailStart, Last: files[0].Last}
-	if err := r.scanEntries(s.chain, heights, s.from, math.MaxInt64, nil, s.addEntry); err != nil {
+	if first := files[0]; first.First == s.tailStart && first.firstTimestamp >= s.from {
+		err = s.addFileChange(first)
+	} else {
+		err = s.addHeights(protocol.BatchRange{First: s.tailStart, Last: first.Last})
+	}
+	if err != nil {
 		return err
 	}
 	s.tailStart = files[len(files)-1].Last + 1
@@ -91,15 +95,24 @@ func (s *Statement) addTotals(files []*indexFile) error {
 		}
 		return s.addTotals(files[middle:])
 	}
-	totals, _, err := r.Index.readTotals(r.Context, last, s.chain)
+	if err := s.addFileChange(last); err != nil {
+		return err
+	}
+	return s.addHeights(protocol.BatchRange{First: first.Last + 1, Last: last.First - 1})
+}
+
+func (s *Statement) addFileChange(file *indexFile) error {
+	totals, _, err := s.reader.Index.readTotals(s.reader.Context, file, s.chain)
 	s.BalanceChange += totals.change
 	if err != nil {
 		return err
 	}
-	if err := r.ReportProgress(); err != nil {
-		return err
-	}
-	return r.scanEntries(s.chain, protocol.BatchRange{First: first.Last + 1, Last: last.First - 1}, s.from, math.MaxInt64, nil, s.addEntry)
+	return s.reader.ReportProgress()
+}
+
+func (s *Statement) addHeights(heights protocol.BatchRange) error {
+	scan := &entryScan{Reader: s.reader, chain: s.chain, from: s.from, to: math.MaxInt64, visit: s.addEntry}
+	return scan.scanHeights(heights)
 }
 
 // addTailEntries follows each block's link to the previous one, so it reads no batch without a block of the chain.
@@ -113,7 +126,7 @@ func (s *Statement) addTailEntries(latest protocol.BatchHeight) error {
 		indexed.Last = min(covered.Last, r.LastHeight)
 	}
 	s.tailStart = max(s.tailStart, indexed.Last+1)
-	if err := r.scanEntries(s.chain, indexed, s.from, math.MaxInt64, nil, s.addEntry); err != nil {
+	if err := s.addHeights(indexed); err != nil {
 		return err
 	}
 	first, err := r.findLogStart(s.chain, protocol.BatchRange{First: s.tailStart, Last: r.LastHeight}, s.from)
@@ -132,11 +145,4 @@ func (s *Statement) addTailEntries(latest protocol.BatchHeight) error {
 		height = block.PreviousBatch
 	}
 	return err
-}
-
-// VisitEntries is Reader.VisitEntries for the statement's entries before to. It omits the credits
-// that the partition has refunded before the chain was open, which are in no block of the chain.
-func (s *Statement) VisitEntries(to protocol.Timestamp, visit func(*Entry) bool) error {
-	mayHaveBlock := func(height protocol.BatchHeight) bool { return height < s.tailStart || s.hasBlock[height] }
-	return s.reader.visitPeriod(s.chain, s.from, to, mayHaveBlock, func(entry *Entry) bool { return entry.BlockHeight == 0 || visit(entry) })
 }
