@@ -7,6 +7,9 @@ import (
 	"github.com/spf13/cobra"
 )
 
+// summarizedCommands get one row for all their subcommands. docs/operating/localnet.md lists the faults.
+var summarizedCommands = map[string]bool{"completion": true, "fault": true}
+
 // FormatReference returns docs/reference/cli.md: one table row for each command.
 func FormatReference() string {
 	root := newRootCommand("")
@@ -16,7 +19,7 @@ func FormatReference() string {
 		"With `--json`, standard output is one JSON document and progress goes to standard error.\n" +
 		"A command that fails names the cause and exits with status 1.\n" +
 		"The exceptions are `chain watch`, which prints one document for each entry, and `maintenance begin`, which exits with 2 if the outage is unsafe.\n\n" +
-		"| Command | Purpose |\n|---|---|\n" + formatReferenceRows(root)
+		"| `cairn` command | Purpose |\n|---|---|\n" + formatReferenceRows(root)
 }
 
 func formatReferenceRows(parent *cobra.Command) string {
@@ -25,8 +28,12 @@ func formatReferenceRows(parent *cobra.Command) string {
 		if !command.IsAvailableCommand() {
 			continue
 		}
+		if summarizedCommands[command.Name()] {
+			fmt.Fprintf(&rows, "| `%s` | %s |\n", strings.TrimPrefix(command.CommandPath(), "cairn ")+" ...", command.Short)
+			continue
+		}
 		if command.HasAvailableLocalFlags() || !command.HasSubCommands() {
-			usage := strings.ReplaceAll(parent.CommandPath()+" "+command.Use, "|", `\|`)
+			usage := strings.ReplaceAll(strings.TrimPrefix(parent.CommandPath()+" "+command.Use, "cairn "), "|", `\|`)
 			fmt.Fprintf(&rows, "| `%s` | %s |\n", usage, command.Short)
 		}
 		rows.WriteString(formatReferenceRows(command))
