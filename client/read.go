@@ -160,14 +160,7 @@ func (c *Client) GetBatchHeight(ctx context.Context, partition PartitionID, opti
 // ListChains calls visit for each page of the chains of partition, in ID order. Pages
 // may be from different batch heights. f+1 members must agree on each.
 func (c *Client) ListChains(ctx context.Context, partition PartitionID, options ReadOptions, visit func(*cairnv1.ListChainsResponse) error) error {
-	return c.ListChainsFrom(ctx, partition, 0, options, visit)
-}
-
-// ListChainsFrom is ListChains without the chains below first.
-func (c *Client) ListChainsFrom(
-	ctx context.Context, partition PartitionID, first ChainID, options ReadOptions, visit func(*cairnv1.ListChainsResponse) error,
-) error {
-	for start := new(uint64(first)); start != nil; {
+	for start := new(uint64); start != nil; {
 		page, err := readAgreedState(ctx, c, partition, options, cairnv1.CairnServiceClient.ListChains,
 			func(common *cairnv1.ReadOptions) *cairnv1.ListChainsRequest {
 				return &cairnv1.ListChainsRequest{Partition: uint32(partition), StartChain: *start, Options: common}

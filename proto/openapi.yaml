@@ -1231,6 +1231,49 @@ components:
         - CHAIN_STATUS_FROZEN
         - CHAIN_STATUS_CLOSED
       description: ChainStatus is what the controller has done to a chain.
+    cairn.v1.ChainSummaries:
+      type: object
+      properties:
+        ids:
+          type: array
+          items:
+            type:
+              - integer
+              - string
+            format: int64
+          title: ids
+        balances:
+          type: array
+          items:
+            type:
+              - integer
+              - string
+            format: int64
+          title: balances
+        heights:
+          type: array
+          items:
+            type:
+              - integer
+              - string
+            format: int64
+          title: heights
+        outboxMessages:
+          type: array
+          items:
+            type:
+              - integer
+              - string
+            format: int64
+          title: outbox_messages
+        stateHashes:
+          type: string
+          title: state_hashes
+          format: byte
+          description: 32 bytes for each chain.
+      title: ChainSummaries
+      additionalProperties: false
+      description: ChainSummaries describes chains in parallel lists, sorted by ID.
     cairn.v1.ChannelQuery:
       type: object
       properties:
@@ -2725,6 +2768,10 @@ components:
         options:
           title: options
           $ref: '#/components/schemas/cairn.v1.ReadOptions'
+        summarize:
+          type: boolean
+          title: summarize
+          description: Return summaries instead of chains. They have a fifth of the size.
       title: ListChainsRequest
       additionalProperties: false
     cairn.v1.ListChainsResponse:
@@ -2747,6 +2794,9 @@ components:
           title: next_chain
           format: int64
           description: The start_chain of the next page. It is absent on the last page.
+        summaries:
+          title: summaries
+          $ref: '#/components/schemas/cairn.v1.ChainSummaries'
       title: ListChainsResponse
       additionalProperties: false
     cairn.v1.ListEpochChangesRequest:

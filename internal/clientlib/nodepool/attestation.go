@@ -126,6 +126,9 @@ func startTranscript(network protocol.Hash, nonce string, request any) (transcri
 		writeRead("ListOutbox", request.Options, "%d %d %d %d", request.Chain, request.Limit, request.StartRecipient, request.StartSequence)
 	case *cairnv1.ListChainsRequest:
 		writeRead("ListChains", request.Options, "%d %d %d", request.Partition, request.Limit, request.StartChain)
+		if request.Summarize {
+			t.writeLine("summarize")
+		}
 	case *cairnv1.GetChannelsRequest: // Only the position is attested.
 		writeRead("GetChannels", request.Options, "%d", request.Partition)
 	case *cairnv1.GetPositionRequest: // The same lines, so that positionFallback keeps the attestation valid.
@@ -194,6 +197,9 @@ func (t transcript) writeResponse(response any) {
 		}
 	case *cairnv1.ListChainsResponse:
 		t.writeLine("next %t %d", response.NextChain != nil, response.GetNextChain())
+		if s := response.Summaries; s != nil {
+			t.writeLine("summaries %d %d %d %d %x", s.Ids, s.Balances, s.Heights, s.OutboxMessages, s.StateHashes)
+		}
 		for _, c := range response.Chains {
 			writeChain(c)
 			t.writeLine("state %d %q %d %d %q %d %d %d %d %d", c.Kind, c.Owner, c.Balance, c.BatchHeight, c.StateHash, c.CheckpointHeight,

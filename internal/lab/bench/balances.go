@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
-	"io"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -13,16 +12,22 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/async"
+	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
 	"github.com/corvane-pay/cairn/internal/lab/loadgen"
 	"github.com/corvane-pay/cairn/internal/lab/loadhistory"
+	"github.com/corvane-pay/cairn/internal/ops/netclient"
+	"github.com/corvane-pay/cairn/internal/ops/netdir"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
 const (
-	// maxAgreedChains is the size of a network above which one validator lists the balances, because the attestations of f+1 take 20 us per chain.
+	// maxAgreedChains is the size of a network above which one validator lists each balance, because the attestations of f+1 take 20 us per chain.
 	maxAgreedChains = 1 << 20
-	// concurrentRanges is the number of ranges of IDs in which it lists each partition.
+	// concurrentRanges is the number of ranges of IDs in which each partition of such a network is listed.
 	concurrentRanges = 4
+	// maxPageAttempts bounds the requests for one page of such a range.
+	maxPageAttempts = 25
 )
 
 // balanceModel derives every chain's balance from its opening balance and the results
@@ -57,34 +62,48 @@ func newBalanceListing(chains []client.ChainID) *balanceListing {
 }
 
 // addChains is safe for concurrent use with distinct chains.
-func (l *balanceListing) addChains(chains []*cairnv1.Chain) {
+func (l *balanceListing) addChains(chains []nodepool.ChainSummary) {
 	var checksum uint64
 	for _, chain := range chains {
-		if index, found := slices.BinarySearch(l.chains, client.ChainID(chain.Id)); found {
-			l.balances[index], l.isListed[index] = chain.Balance, true
+		if index, found := slices.BinarySearch(l.chains, chain.ID); found {
+			l.balances[index], l.isListed[index] = uint64(chain.Balance), true
 		} else {
-			checksum += chain.Balance * (maphash.Comparable(checksumSeed, chain.Id) | 1)
+			checksum += uint64(chain.Balance) * (maphash.Comparable(checksumSeed, chain.ID) | 1)
 		}
 	}
 	l.otherChecksum.Add(checksum)
 	l.listedCount.Add(int64(len(chains)))
 }
 
-// listRange adds the chains of partition from first to last.
-func (l *balanceListing) listRange(
-	ctx context.Context, network *client.Client, partition client.PartitionID, first, last uint64, options client.ReadOptions,
-) error {
-	err := network.ListChainsFrom(ctx, partition, client.ChainID(first), options, func(page *cairnv1.ListChainsResponse) error {
-		l.addChains(slices.DeleteFunc(page.Chains, func(chain *cairnv1.Chain) bool { return chain.Id > last }))
-		if page.GetNextChain() > last {
-			return io.EOF
-		}
-		return nil
+// listAgreed adds the chains of partition, from pages on which f+1 validators agree.
+func (l *balanceListing) listAgreed(ctx context.Context, network *client.Client, partition client.PartitionID, minBatchHeight uint64) error {
+	return network.ListChains(ctx, partition, client.ReadOptions{MinBatchHeight: client.BatchHeight(minBatchHeight)}, func(page *cairnv1.ListChainsResponse) error {
+		chains, _, err := nodepool.ParseChainSummaries(page, 0, math.MaxUint64)
+		l.addChains(chains)
+		return err
 	})
-	if err == io.EOF { //nolint:errorlint // A failure of the connection can wrap io.EOF.
-		return nil
+}
+
+// listRange adds the chains of partition from start to last, as node alone lists them.
+func (l *balanceListing) listRange(
+	ctx context.Context, node cairnv1.CairnServiceClient, partition client.PartitionID, start, last client.ChainID, minBatchHeight uint64,
+) error {
+	options := &cairnv1.ReadOptions{Routing: cairnv1.Routing_ROUTING_LOCAL, MinBatchHeight: minBatchHeight, AllowStale: true}
+	for attempt := 1; ; attempt++ {
+		page, err := node.ListChains(ctx, &cairnv1.ListChainsRequest{Partition: uint32(partition), StartChain: uint64(start), Summarize: true, Options: options})
+		if err != nil {
+			if attempt == maxPageAttempts || async.Sleep(ctx, statusInterval) != nil {
+				return err
+			}
+			continue
+		}
+		chains, coveredID, err := nodepool.ParseChainSummaries(page, start, last)
+		l.addChains(chains)
+		if err != nil || coveredID == last {
+			return err
+		}
+		start, attempt = coveredID+1, 0
 	}
-	return err
 }
 
 func newBalanceModel(opening *balanceListing) (*balanceModel, error) {
@@ -137,9 +156,10 @@ func (m *balanceModel) compareBalances(closing *balanceListing) error {
 	return mismatches.buildError("balances differ from the results of the payments")
 }
 
-// listBalances reads the balance of every chain, at or after the batches of heads. validator lists those of a large network.
+// listBalances reads the balance of every chain, at or after the batches of heads. The validators in listers, each
+// given by its nodes, divide those of a large network among them.
 func listBalances(
-	ctx context.Context, network *client.Client, heads []PartitionSample, accounts []loadgen.Account, validator client.PublicKey,
+	ctx context.Context, network *client.Client, heads []PartitionSample, accounts []loadgen.Account, listers [][]netdir.Node,
 ) (*balanceListing, error) {
 	chains := make([]client.ChainID, len(accounts))
 	for index := range accounts {
@@ -148,16 +168,21 @@ func listBalances(
 	listing := newBalanceListing(chains)
 	group, ctx := errgroup.WithContext(ctx)
 	for partition, head := range heads {
-		options := client.ReadOptions{MinBatchHeight: client.BatchHeight(head.BatchHeight)}
-		rangeCount := 1
-		if len(accounts) > maxAgreedChains {
-			options.Validator, rangeCount = &validator, concurrentRanges
+		id := client.PartitionID(partition)
+		if len(accounts) <= maxAgreedChains {
+			group.Go(func() error { return listing.listAgreed(ctx, network, id, head.BatchHeight) })
+			continue
 		}
-		for index := range uint64(rangeCount) {
-			width := math.MaxUint64/uint64(rangeCount) + 1
-			group.Go(func() error {
-				return listing.listRange(ctx, network, client.PartitionID(partition), index*width, (index+1)*width-1, options)
-			})
+		for index := range concurrentRanges {
+			const width = math.MaxUint64/concurrentRanges + 1
+			start, nodes := client.ChainID(index)*width, listers[index%len(listers)]
+			for _, node := range nodes {
+				if slices.Contains(node.Partitions, id) {
+					group.Go(func() error {
+						return listing.listRange(ctx, network.ConnectNode(netclient.ConvertNode(node)), id, start, start+width-1, head.BatchHeight)
+					})
+				}
+			}
 		}
 	}
 	if err := group.Wait(); err != nil {

@@ -81,7 +81,7 @@ type Trial struct {
 // validator stays current. With an error, result holds the trials until then.
 func (s *Session) MeasureCapacity(ctx context.Context, options CapacityOptions) (result Capacity, err error) {
 	result.Trials = []Trial{}
-	pausedNodes, err := s.selectPausedNodes(options.PausedValidatorCount)
+	pausedNodes, err := s.selectPausedNodes(options.PausedValidatorCount, 0)
 	if err != nil {
 		return result, err
 	}

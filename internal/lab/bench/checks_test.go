@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
 	"github.com/corvane-pay/cairn/internal/lab/loadhistory"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
@@ -31,7 +32,7 @@ func TestBalancesMayDifferOnlyByPaymentsWithoutFinalResult(t *testing.T) {
 	list := func(listed balances) *balanceListing {
 		listing := newBalanceListing([]client.ChainID{1, 2, 3})
 		for chain, balance := range listed {
-			listing.addChains([]*cairnv1.Chain{{Id: uint64(chain), Balance: balance}})
+			listing.addChains([]nodepool.ChainSummary{{ID: chain, Balance: client.Amount(balance)}})
 		}
 		return listing
 	}

@@ -51,10 +51,21 @@ func (s *Session) ageNetwork(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := loadgen.Start(ctx, s.target, workload, loadgen.Options{Wait: client.WaitCredited}).Wait().CheckFailures(); err != nil {
+	run, err := s.startRun(ctx, workload, loadgen.Options{Wait: client.WaitCredited})
+	if err == nil {
+		err = run.Wait().CheckFailures()
+	}
+	if err != nil {
 		return fmt.Errorf("age the network: %w", err)
 	}
 	return nil
+}
+
+func (s *Session) startRun(ctx context.Context, workload *loadgen.Synthetic, options loadgen.Options) (*loadgen.Run, error) {
+	if len(s.config.WorkerAddresses) > 0 {
+		return loadgen.StartOnWorkers(ctx, s.target, workload, s.config.WorkerAddresses, options)
+	}
+	return loadgen.Start(ctx, s.target, workload, options), nil
 }
 
 // startLoad starts a load whose results are checked. If hasLatencyLimit is set, the slowest
@@ -72,7 +83,10 @@ func (s *Session) startLoad(ctx context.Context, rate float64, duration time.Dur
 	if err != nil {
 		return nil, err
 	}
-	run := loadgen.Start(ctx, s.target, workload, options)
+	run, err := s.startRun(ctx, workload, options)
+	if err != nil {
+		return nil, err
+	}
 	s.loadTasks.Go(func() { runReaders(run) })
 	s.loadTasks.Go(func() {
 		repeatUntilDone(run.Done(), forgeryInterval, func() { s.forgeries.submitForgery(s.taskContext, workload) })

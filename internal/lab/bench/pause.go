@@ -42,19 +42,45 @@ func (p *Pause) summarizeLatency(report *loadgen.Report) {
 	}
 }
 
-// selectPausedNodes returns the nodes of the last validatorCount validators.
-func (s *Session) selectPausedNodes(validatorCount int) ([]netdir.Node, error) {
+// selectPausedNodes returns the nodes of the validatorCount validators before the last joinerCount.
+func (s *Session) selectPausedNodes(validatorCount, joinerCount int) ([]netdir.Node, error) {
 	validators := s.listValidators()
-	switch faultLimit := (len(validators) - 1) / 3; {
-	case validatorCount < 0 || validatorCount > faultLimit:
-		return nil, fmt.Errorf("the number of paused validators is %d, expected 0 to %d of %d", validatorCount, faultLimit, len(validators))
-	case validatorCount > 0 && s.controller == nil:
+	if err := validatePausedCount(validatorCount, joinerCount, len(validators)); err != nil {
+		return nil, err
+	}
+	if validatorCount > 0 && s.controller == nil {
 		return nil, errors.New("pausing validators needs a local network or a deployed test network")
 	}
-	return slices.Concat(validators[len(validators)-validatorCount:]...), nil
+	end := len(validators) - joinerCount
+	return slices.Concat(validators[end-validatorCount : end]...), nil
 }
 
-// pauseNodes pauses nodes during pause of run, which has just started. It resumes them even after a failure or a cancellation.
+// validatePausedCount requires that the paused validators leave a quorum beside the joiners.
+func validatePausedCount(pausedCount, joinerCount, validatorCount int) error {
+	if limit := max((validatorCount-1)/3-joinerCount, 0); pausedCount < 0 || pausedCount > limit {
+		return fmt.Errorf("the number of paused validators is %d, expected 0 to %d of %d", pausedCount, limit, validatorCount)
+	}
+	return nil
+}
+
+// runWhilePaused pauses nodes and calls action. It resumes them even after a failure or a cancellation.
+// The caller tells the monitor when they must be current again.
+func (s *Session) runWhilePaused(ctx context.Context, nodes []netdir.Node, action func() error) error {
+	if len(nodes) == 0 {
+		return action()
+	}
+	s.printStep("Pausing %d nodes", len(nodes))
+	s.monitor.setStopped(nodes, true)
+	err := applyToNodes(ctx, nodes, s.controller.Pause)
+	if err == nil {
+		err = action()
+	}
+	resumeContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), startTimeout)
+	defer cancel()
+	return errors.Join(err, applyToNodes(resumeContext, nodes, s.controller.Resume))
+}
+
+// pauseNodes pauses nodes during pause of run, which has just started.
 func (s *Session) pauseNodes(ctx context.Context, nodes []netdir.Node, pause *Pause, run *loadgen.Run) error {
 	start := time.Now()
 	waitUntil := func(second int) bool {
@@ -68,13 +94,8 @@ func (s *Session) pauseNodes(ctx context.Context, nodes []netdir.Node, pause *Pa
 	if !waitUntil(pause.StartSecond) {
 		return nil
 	}
-	s.printStep("Pausing %d nodes for %d s", len(nodes), pause.EndSecond-pause.StartSecond)
-	s.monitor.setStopped(nodes, true)
-	err := applyToNodes(ctx, nodes, s.controller.Pause)
-	if err == nil {
+	return s.runWhilePaused(ctx, nodes, func() error {
 		waitUntil(pause.EndSecond)
-	}
-	resumeContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), startTimeout)
-	defer cancel()
-	return errors.Join(err, applyToNodes(resumeContext, nodes, s.controller.Resume))
+		return nil
+	})
 }

@@ -50,7 +50,7 @@ func newRecordSampler(network *client.Client, directory *netdir.Directory) *reco
 	if derivation, _ := genesis.ReadDerivation(path); derivation != nil { // The iteration reports an error.
 		return r
 	}
-	for account, err := range genesis.IterateFile(path) {
+	for account, err := range genesis.IterateFile(path).IterateAll() {
 		if err != nil {
 			r.indexErr = fmt.Errorf("choose records: %w", err)
 			break

@@ -10,6 +10,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/lab/loadgen"
+	"github.com/corvane-pay/cairn/internal/ops/netdir"
 )
 
 const (
@@ -26,6 +27,8 @@ type RejoinOptions struct {
 	JoinerCount int
 	// SingleNode wipes only the first node of each joiner.
 	SingleNode bool
+	// PausedValidatorCount other validators are paused from just before each wipe until the joiners are ready.
+	PausedValidatorCount int
 	// KeepData restarts the joiners with their disks instead of wiping them.
 	KeepData bool
 	// SkipPlainCopy omits the copy, which needs free disk space for a second snapshot.
@@ -47,7 +50,7 @@ func (o *RejoinOptions) Validate(validatorCount, localArchiveCount int) error {
 	case o.MeasureReplay && localArchiveCount < 2:
 		return fmt.Errorf("a replay from genesis needs 2 local archives, one to wipe and one to serve it, and the network has %d", localArchiveCount)
 	}
-	return nil
+	return validatePausedCount(o.PausedValidatorCount, o.JoinerCount, validatorCount)
 }
 
 // Rejoin is the result of MeasureRejoin.
@@ -74,15 +77,19 @@ func (s *Session) MeasureRejoin(ctx context.Context, options RejoinOptions) (res
 	if err := options.Validate(len(s.listValidators()), localArchiveCount); err != nil {
 		return result, err
 	}
+	pausedNodes, err := s.selectPausedNodes(options.PausedValidatorCount, options.JoinerCount)
+	if err != nil {
+		return result, err
+	}
 	result = Rejoin{Rate: s.config.Profile.Rate, Wipes: []Wipe{}}
 	if err = s.beginMeasurement(ctx); err == nil {
-		err = s.runRejoin(ctx, options, &result)
+		err = s.runRejoin(ctx, options, pausedNodes, &result)
 	}
 	result.Verdict, err = s.endMeasurement(ctx, result.Violations, err)
 	return result, err
 }
 
-func (s *Session) runRejoin(ctx context.Context, options RejoinOptions, result *Rejoin) error {
+func (s *Session) runRejoin(ctx context.Context, options RejoinOptions, pausedNodes []netdir.Node, result *Rejoin) error {
 	// Without a quorum, payments wait for the joiners, and Wipe.DrainedSeconds applies instead.
 	hasLatencyLimit := options.JoinerCount <= s.client.LatestEpoch().FaultLimit()
 	maxDuration := cooldown
@@ -93,7 +100,7 @@ func (s *Session) runRejoin(ctx context.Context, options RejoinOptions, result *
 	if err != nil {
 		return err
 	}
-	if result.Wipes, err = s.wipeUnderLoad(ctx, run, options); err != nil {
+	if result.Wipes, err = s.wipeUnderLoad(ctx, run, options, pausedNodes); err != nil {
 		s.diagnosis.captureFailure(ctx)
 	}
 	run.Stop()
@@ -112,6 +119,7 @@ func (s *Session) runRejoin(ctx context.Context, options RejoinOptions, result *
 		return err
 	}
 	err = s.waitUntilIdle(ctx)
+	s.monitor.setStopped(pausedNodes, false)
 	result.Violations = append(result.Violations, formatErrors(s.monitor.takeLapses())...)
 	if err != nil {
 		return err
@@ -132,7 +140,7 @@ func (s *Session) runRejoin(ctx context.Context, options RejoinOptions, result *
 }
 
 // wipeUnderLoad returns the wipes that it has completed, also with an error.
-func (s *Session) wipeUnderLoad(ctx context.Context, run *loadgen.Run, options RejoinOptions) ([]Wipe, error) {
+func (s *Session) wipeUnderLoad(ctx context.Context, run *loadgen.Run, options RejoinOptions, pausedNodes []netdir.Node) ([]Wipe, error) {
 	random := rand.New(rand.NewPCG(s.config.Profile.Seed, 0))
 	wipes := []Wipe{}
 	for index, delay := range options.WipeAfter {
@@ -142,7 +150,7 @@ func (s *Session) wipeUnderLoad(ctx context.Context, run *loadgen.Run, options R
 		if err != nil {
 			return wipes, err
 		}
-		wipe, err := s.measureWipe(ctx, run, options, usualCores)
+		wipe, err := s.measureWipe(ctx, run, options, pausedNodes, usualCores)
 		if err != nil {
 			return wipes, fmt.Errorf("rejoin: %w", err)
 		}

@@ -38,9 +38,11 @@ type Config struct {
 	// Local controls the network's processes. It is nil if they run on other machines.
 	Local *localnet.Network
 	// Profile is the traffic mix. Each benchmark sets the duration.
-	Profile      loadgen.Profile
-	ClientCount  int
-	LatencyLimit time.Duration
+	Profile     loadgen.Profile
+	ClientCount int
+	// WorkerAddresses, if not empty, are the load workers that submit the payments instead of this process.
+	WorkerAddresses []string
+	LatencyLimit    time.Duration
 	// Timeout bounds each rejoin, each replay and each wait for the network to be idle.
 	Timeout time.Duration
 	// Age, if positive, is the duration of load whose state the network is given before the measurement.

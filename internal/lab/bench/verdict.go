@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/corvane-pay/cairn/internal/ops/netdir"
 )
 
 // failedRunIdleTimeout bounds the wait for an idle network after a run has failed.
@@ -38,7 +40,8 @@ func (s *Session) waitUntilIdle(ctx context.Context) error {
 }
 
 // readIdleBalances returns every balance, once no payment is in progress. It waits up to idleTimeout for that.
-func (s *Session) readIdleBalances(ctx context.Context, idleTimeout time.Duration) (*balanceListing, error) {
+// listers are those of listBalances.
+func (s *Session) readIdleBalances(ctx context.Context, idleTimeout time.Duration, listers [][]netdir.Node) (*balanceListing, error) {
 	idleContext, cancelWait := context.WithTimeout(ctx, idleTimeout)
 	defer cancelWait()
 	if err := s.waitUntilIdle(idleContext); err != nil {
@@ -46,8 +49,7 @@ func (s *Session) readIdleBalances(ctx context.Context, idleTimeout time.Duratio
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.config.Timeout)
 	defer cancel()
-	validators := s.listValidators() // The last is always a joiner.
-	return listBalances(ctx, s.client, s.monitor.buildSample().Partitions, s.accounts, validators[len(validators)-1][0].Key)
+	return listBalances(ctx, s.client, s.monitor.buildSample().Partitions, s.accounts, listers)
 }
 
 // beginMeasurement starts to observe the nodes, ages the network and reads the opening
@@ -64,7 +66,7 @@ func (s *Session) beginMeasurement(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	opening, err := s.readIdleBalances(ctx, s.config.Timeout)
+	opening, err := s.readIdleBalances(ctx, s.config.Timeout, s.listValidators())
 	if err != nil {
 		return err
 	}
@@ -91,7 +93,8 @@ func (s *Session) endMeasurement(ctx context.Context, missedLimits []string, run
 			verdict.Checked.ForgedProposal, err = s.checkForgedProposal(ctx)
 			failures = append(failures, err)
 		}
-		if closing, err := s.readIdleBalances(ctx, idleTimeout); err != nil {
+		validators := s.listValidators() // The last is always a joiner.
+		if closing, err := s.readIdleBalances(ctx, idleTimeout, validators[len(validators)-1:]); err != nil {
 			failures = append(failures, fmt.Errorf("the balances were not compared: %w", err))
 		} else {
 			failures = append(failures, s.balances.compareBalances(closing))

@@ -12,6 +12,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/lab/breakdown"
 	"github.com/corvane-pay/cairn/internal/lab/loadgen"
+	"github.com/corvane-pay/cairn/internal/ops/deploy"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
 )
 
@@ -81,17 +82,24 @@ func (s *Session) sleepAndMeasureCores(ctx context.Context, nodes []netdir.Node,
 	return max(s.measureUsage(ctx, nodes).CPUSeconds-before.CPUSeconds, 0) / time.Since(startedAt).Seconds() / float64(len(nodes)), nil
 }
 
-func (s *Session) measureWipe(ctx context.Context, run *loadgen.Run, options RejoinOptions, usualCores float64) (Wipe, error) {
+func (s *Session) measureWipe(ctx context.Context, run *loadgen.Run, options RejoinOptions, pausedNodes []netdir.Node, usualCores float64) (Wipe, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.config.Timeout)
 	defer cancel()
 	joiners := s.listJoiners(options)
 	wipe := Wipe{HistoryPayments: run.GetProgress().Sent, bytesByAddress: map[string]uint64{}}
 	s.collector.StartRecording(time.Now())
-	startups, err := s.restartNodes(ctx, joiners, options.KeepData)
+	var startups []startup
+	var readyAt time.Time
+	var usage deploy.Usage
+	err := s.runWhilePaused(ctx, pausedNodes, func() (err error) {
+		if startups, err = s.restartNodes(ctx, joiners, options.KeepData); err == nil {
+			readyAt, usage = time.Now(), s.measureUsage(ctx, joiners)
+		}
+		return err
+	})
 	if err != nil {
 		return wipe, err
 	}
-	readyAt := time.Now()
 	var described []breakdown.Joiner
 	for index, node := range startups {
 		if node.downloadedBytes == 0 && !options.KeepData {
@@ -113,7 +121,6 @@ func (s *Session) measureWipe(ctx context.Context, run *loadgen.Run, options Rej
 		wipe.DownloadedBytes += node.downloadedBytes
 		wipe.RebuiltOutboxMessages += node.rebuiltOutboxMessages
 	}
-	usage := s.measureUsage(ctx, joiners)
 	wipe.PeakMemoryBytes, wipe.CPUSeconds = usage.PeakMemoryBytes, usage.CPUSeconds/float64(len(joiners))
 	wipe.VotingCPUSeconds = min(wipe.VotingCPUSeconds, wipe.CPUSeconds)
 	s.printStep("Rejoined in %.2f s", wipe.Seconds)

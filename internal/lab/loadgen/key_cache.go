@@ -9,25 +9,39 @@ import (
 
 // keyCache holds the senders' keys, because expanding one costs as much as signing. The zero value is empty.
 // It is safe for concurrent use.
-type keyCache [64]struct {
+type keyCache struct {
+	// Unless sharedKeyCount is 0, senders that are equal modulo it have one key.
+	sharedKeyCount uint64
+	shards         [64]keyCacheShard
+}
+
+type keyCacheShard struct {
 	mutex sync.Mutex
-	keys  map[client.ChainID]protocol.ExpandedKey
+	keys  map[uint64]protocol.ExpandedKey
+}
+
+func (c *keyCache) locateKey(sender client.ChainID) (shard *keyCacheShard, index uint64) {
+	index = uint64(sender)
+	if c.sharedKeyCount > 0 {
+		index %= c.sharedKeyCount
+	}
+	return &c.shards[index%uint64(len(c.shards))], index
 }
 
 func (c *keyCache) findKey(sender client.ChainID) (key protocol.ExpandedKey, found bool) {
-	shard := &c[uint64(sender)%uint64(len(c))]
+	shard, index := c.locateKey(sender)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
-	key, found = shard.keys[sender]
+	key, found = shard.keys[index]
 	return key, found
 }
 
 func (c *keyCache) addKey(sender client.ChainID, key protocol.ExpandedKey) {
-	shard := &c[uint64(sender)%uint64(len(c))]
+	shard, index := c.locateKey(sender)
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	if shard.keys == nil {
-		shard.keys = map[client.ChainID]protocol.ExpandedKey{}
+		shard.keys = map[uint64]protocol.ExpandedKey{}
 	}
-	shard.keys[sender] = key
+	shard.keys[index] = key
 }

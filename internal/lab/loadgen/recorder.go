@@ -91,6 +91,31 @@ func (r *recorder) recordCompletion(scheduled, completed time.Duration, credited
 	report.getSecond(scheduled).Latencies.recordLatency(completed - scheduled)
 }
 
+// replaceCounts takes the counts of a worker, which has reported previous before.
+func (r *recorder) replaceCounts(previous, current Counts) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.report.addCounts(previous, -1)
+	r.report.addCounts(current, 1)
+}
+
+// recordShardReport takes the report of a worker that has started at startOffset, and whose latest counts were previous.
+func (r *recorder) recordShardReport(previous Counts, report *Report, startOffset time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.report.addCounts(previous, -1)
+	r.report.addReport(report, startOffset)
+}
+
+// recordLostShard fails at least one payment of a worker without a report, whose latest counts were previous.
+func (r *recorder) recordLostShard(previous Counts, failure string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	lostCount := max(previous.Pending, 1)
+	r.report.addCounts(Counts{Submitted: lostCount - previous.Pending, Failed: lostCount, Pending: -previous.Pending}, 1)
+	r.report.Failures[failure] += lostCount + previous.Failed
+}
+
 func (r *recorder) getCounts() Counts {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -27,6 +27,16 @@ type Counts struct {
 	Pending int64 `json:"-"`
 }
 
+// addCounts adds other, or subtracts it if sign is -1.
+func (c *Counts) addCounts(other Counts, sign int64) {
+	c.Submitted += sign * other.Submitted
+	c.Sent += sign * other.Sent
+	c.Credited += sign * other.Credited
+	c.Failed += sign * other.Failed
+	c.Retried += sign * other.Retried
+	c.Pending += sign * other.Pending
+}
+
 // Latency summarizes the settled payments, in milliseconds from their scheduled
 // times. Failed payments have no latency, so always read it beside their count.
 type Latency struct {
@@ -131,11 +141,7 @@ func MergeReports(reports []*Report) (*Report, error) {
 }
 
 func (r *Report) addReport(other *Report, shift time.Duration) {
-	r.Submitted += other.Submitted
-	r.Sent += other.Sent
-	r.Credited += other.Credited
-	r.Failed += other.Failed
-	r.Retried += other.Retried
+	r.addCounts(other.Counts, 1)
 	r.addState(other.GeneratorState)
 	if other.Others != nil && other.Others.Latencies.Histogram != nil {
 		r.getOthers().Latencies.Merge(other.Others.Latencies.Histogram)

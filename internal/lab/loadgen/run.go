@@ -101,10 +101,14 @@ type sharedContext struct {
 
 // Start begins to submit workload to target. The end of ctx fails the pending payments.
 func Start(ctx context.Context, target *Target, workload Workload, options Options) *Run {
-	options.Timeout = cmp.Or(options.Timeout, DefaultTimeout)
-	if synthetic, ok := workload.(*Synthetic); ok && synthetic.CountPayments() > len(synthetic.senders) {
-		target.expandKeys(synthetic.listShardSenders())
+	if synthetic, ok := workload.(*Synthetic); ok {
+		target.prepareKeys(synthetic)
 	}
+	return startPrepared(ctx, target, workload, options)
+}
+
+func startPrepared(ctx context.Context, target *Target, workload Workload, options Options) *Run {
+	options.Timeout = cmp.Or(options.Timeout, DefaultTimeout)
 	r := &Run{target: target, workload: workload, options: options, id: rand.Text(), start: time.Now(), done: make(chan struct{})}
 	if !options.StartAt.IsZero() {
 		r.start = r.start.Add(options.StartAt.Sub(r.start))

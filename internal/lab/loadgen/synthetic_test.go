@@ -12,15 +12,19 @@ import (
 	"github.com/corvane-pay/cairn/client"
 )
 
-func newWorkload(t *testing.T, accountCount, relayCount int, configure func(*Profile)) *Synthetic {
-	profile := DefaultProfile()
-	profile.Seed, profile.Rate, profile.Duration = 1, 30_000, 10*time.Second
-	configure(&profile)
+func newAccounts(accountCount, relayCount int) []Account {
 	accounts := make([]Account, accountCount)
 	for index := range accounts {
 		accounts[index] = Account{ID: client.ChainID(index), Balance: 1e6, HasKey: true, IsRelay: index < relayCount}
 	}
-	workload, err := NewSynthetic(profile, accounts)
+	return accounts
+}
+
+func newWorkload(t *testing.T, accountCount, relayCount int, configure func(*Profile)) *Synthetic {
+	profile := DefaultProfile()
+	profile.Seed, profile.Rate, profile.Duration = 1, 30_000, 10*time.Second
+	configure(&profile)
+	workload, err := NewSynthetic(profile, newAccounts(accountCount, relayCount))
 	require.NoError(t, err)
 	return workload
 }

@@ -71,6 +71,7 @@ func OpenTarget(ctx context.Context, path string, options TargetOptions) (*Targe
 	if target.keyring, err = netdir.OpenKeyring(path); err != nil {
 		return nil, err
 	}
+	target.keys.sharedKeyCount = target.keyring.CountSharedKeys()
 	config := netclient.BuildConfig(directory)
 	config.TrustNodes = !options.Verify
 	for range max(options.ClientCount, 1) {
@@ -124,8 +125,12 @@ func (t *Target) findSigner(sender client.ChainID) (client.Signer, error) {
 	return &expanded, nil
 }
 
-// expandKeys fills the key cache, so that a run's first payments cost no more than its last.
-func (t *Target) expandKeys(senders []client.ChainID) {
+// prepareKeys fills the key cache if workload uses a sender more than once, so that its first payments cost no more than its last.
+func (t *Target) prepareKeys(workload *Synthetic) {
+	if workload.CountPayments() <= len(workload.senders) {
+		return
+	}
+	senders := workload.listShardSenders()
 	var workers sync.WaitGroup
 	for chunk := range slices.Chunk(senders, len(senders)/runtime.GOMAXPROCS(0)+1) {
 		workers.Go(func() {
@@ -160,7 +165,7 @@ func (t *Target) ListAccounts(ctx context.Context) ([]Account, error) {
 		return t.sampleAccounts(derivation, maxDerivedSample), nil
 	}
 	var accounts []Account
-	for account, err := range genesis.IterateFile(path) {
+	for account, err := range genesis.IterateFile(path).IterateAll() {
 		if errors.Is(err, fs.ErrNotExist) {
 			return t.fetchAccounts(ctx)
 		} else if err != nil {

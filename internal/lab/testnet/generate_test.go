@@ -55,7 +55,7 @@ func TestGeneratedFilesAgree(t *testing.T) {
 	}
 	keyring, err := netdir.OpenKeyring(directory.Path)
 	require.NoError(t, err)
-	for account, err := range genesis.IterateFile(filepath.Join(directory.Path, netdir.AccountsFile)) {
+	for account, err := range genesis.IterateFile(filepath.Join(directory.Path, netdir.AccountsFile)).IterateAll() {
 		require.NoError(t, err)
 		key, err := keyring.FindOwnerKey(account.ID)
 		require.NoError(t, err)

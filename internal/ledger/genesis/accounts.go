@@ -38,15 +38,27 @@ type Account struct {
 	Past        Traffic
 }
 
-// Accounts yields accounts in ascending ID order and ends after an error. It can
+// Accounts yields the accounts that isSelected accepts, in ascending ID order, and ends after an error. It can
 // be iterated many times, concurrently too.
-type Accounts iter.Seq2[Account, error]
+type Accounts func(isSelected func(protocol.ChainID) bool, yield func(Account, error) bool)
+
+// IterateAll returns every account.
+func (a Accounts) IterateAll() iter.Seq2[Account, error] {
+	return func(yield func(Account, error) bool) { a(func(protocol.ChainID) bool { return true }, yield) }
+}
+
+// IteratePartition returns the accounts of one partition.
+func (a Accounts) IteratePartition(parameters *protocol.Parameters, partition protocol.PartitionID) iter.Seq2[Account, error] {
+	return func(yield func(Account, error) bool) {
+		a(func(id protocol.ChainID) bool { return parameters.PartitionOf(id) == partition }, yield)
+	}
+}
 
 // IterateSlice returns the accounts in a slice.
 func IterateSlice(accounts []Account) Accounts {
-	return func(yield func(Account, error) bool) {
+	return func(isSelected func(protocol.ChainID) bool, yield func(Account, error) bool) {
 		for _, account := range accounts {
-			if !yield(account, nil) {
+			if isSelected(account.ID) && !yield(account, nil) {
 				return
 			}
 		}
@@ -57,20 +69,20 @@ func IterateSlice(accounts []Account) Accounts {
 // file again, in constant memory.
 func IterateFile(path string) Accounts {
 	owners := new(ownerCache)
-	return func(yield func(Account, error) bool) {
+	return func(isSelected func(protocol.ChainID) bool, yield func(Account, error) bool) {
 		file, err := os.Open(path)
 		if err != nil {
 			yield(Account{}, fmt.Errorf("read genesis accounts: %w", err))
 			return
 		}
 		defer file.Close()
-		if err := readAccounts(bufio.NewReader(file), owners, yield); err != nil {
+		if err := readAccounts(bufio.NewReader(file), owners, isSelected, yield); err != nil {
 			yield(Account{}, fmt.Errorf("read genesis accounts from %s: %w", path, err))
 		}
 	}
 }
 
-func readAccounts(source io.Reader, owners *ownerCache, yield func(Account, error) bool) error {
+func readAccounts(source io.Reader, owners *ownerCache, isSelected func(protocol.ChainID) bool, yield func(Account, error) bool) error {
 	var header [len(fileHeader)]byte
 	if _, err := io.ReadFull(source, header[:]); err != nil {
 		return fmt.Errorf("file header: %w", err)
@@ -78,7 +90,7 @@ func readAccounts(source io.Reader, owners *ownerCache, yield func(Account, erro
 	if string(header[:]) == derivedFileHeader {
 		derivation, err := readDerivation(source)
 		if err == nil {
-			derivation.yieldAccounts(owners, yield)
+			derivation.yieldAccounts(owners, isSelected, yield)
 		}
 		return err
 	}
@@ -108,7 +120,7 @@ func readAccounts(source io.Reader, owners *ownerCache, yield func(Account, erro
 				End:           protocol.Timestamp(binary.BigEndian.Uint64(encoded[accountBytes+24:])),
 			},
 		}
-		if !yield(account, nil) {
+		if isSelected(account.ID) && !yield(account, nil) {
 			return nil
 		}
 	}

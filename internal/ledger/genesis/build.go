@@ -60,7 +60,7 @@ func commitPartitions(document *protocol.Genesis, accounts Accounts, computeRoot
 
 func sumAccounts(accounts Accounts) (count uint64, supply protocol.Amount, err error) {
 	var previousID protocol.ChainID
-	for account, err := range accounts {
+	for account, err := range accounts.IterateAll() {
 		switch {
 		case err != nil:
 			return 0, 0, err
@@ -84,12 +84,9 @@ func buildPartition(
 	}
 	builder := chainBuilder{document: document, writer: writer, pastChannels: pastChannels}
 	manifest := merkle.NewBuilder(protocol.ManifestLayout, writer.writeManifestPage)
-	for account, err := range accounts {
+	for account, err := range accounts.IteratePartition(&document.Parameters, partition) {
 		if err != nil {
 			return merkle.Ref{}, err
-		}
-		if document.PartitionOf(account.ID) != partition {
-			continue
 		}
 		entry, err := builder.buildChain(&account)
 		if err == nil {

@@ -48,10 +48,7 @@ func (d *Derivation) CountOwnerKeys() uint64 { return min(d.Count, maxDerivedKey
 
 // GetAccount returns, without its Owner, the account with the given index in ID order.
 func (d *Derivation) GetAccount(index uint64) Account {
-	// Each account has an interval of its own, so the IDs ascend. The admin chain's is in none.
-	intervalLength := uint64(protocol.AdminChain) / d.Count
-	offset, _ := bits.Mul64(rand.NewPCG(binary.BigEndian.Uint64(d.OwnerSeed[:]), index).Uint64(), intervalLength)
-	account := Account{ID: protocol.ChainID(index*intervalLength + offset), Kind: protocol.ChainAccount, Balance: d.Balance}
+	account := Account{ID: d.computeID(index, d.getIntervalLength()), Kind: protocol.ChainAccount, Balance: d.Balance}
 	if _, isRelay := slices.BinarySearch(d.RelayIndexes, index); isRelay {
 		account.Kind = protocol.ChainRelay
 	}
@@ -63,16 +60,29 @@ func (d *Derivation) GetAccount(index uint64) Account {
 	return account
 }
 
+// Each account has an interval of its own, so the IDs ascend. The admin chain's is in none.
+func (d *Derivation) getIntervalLength() uint64 { return uint64(protocol.AdminChain) / d.Count }
+
+func (d *Derivation) computeID(index, intervalLength uint64) protocol.ChainID {
+	offset, _ := bits.Mul64(rand.NewPCG(binary.BigEndian.Uint64(d.OwnerSeed[:]), index).Uint64(), intervalLength)
+	return protocol.ChainID(index*intervalLength + offset)
+}
+
 // IterateAccounts returns the accounts of d.
 func (d *Derivation) IterateAccounts() Accounts {
 	cache := new(ownerCache)
-	return func(yield func(Account, error) bool) { d.yieldAccounts(cache, yield) }
+	return func(isSelected func(protocol.ChainID) bool, yield func(Account, error) bool) {
+		d.yieldAccounts(cache, isSelected, yield)
+	}
 }
 
-func (d *Derivation) yieldAccounts(cache *ownerCache, yield func(Account, error) bool) {
-	owners := cache.loadOwners(d)
+func (d *Derivation) yieldAccounts(cache *ownerCache, isSelected func(protocol.ChainID) bool, yield func(Account, error) bool) {
+	owners, intervalLength := cache.loadOwners(d), d.getIntervalLength()
 	defer runtime.KeepAlive(owners)
 	for index := range d.Count {
+		if !isSelected(d.computeID(index, intervalLength)) {
+			continue
+		}
 		account := d.GetAccount(index)
 		account.Owner = owners.keys[uint64(account.ID)%uint64(len(owners.keys))]
 		if !yield(account, nil) {

@@ -22,7 +22,7 @@ func TestDerivedFileDefinesValidAccountsInOrder(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []uint64{1000, 5000}, []uint64{count, uint64(supply)})
 	var sentCount, relayCount, usedBits uint64
-	for account, err := range IterateFile(path) {
+	for account, err := range IterateFile(path).IterateAll() {
 		require.NoError(t, err)
 		require.NoError(t, account.Validate(protocol.Version4))
 		require.Equal(t, protocol.NewSigner(protocol.DeriveOwnerSeed(derivation.OwnerSeed, account.ID, 1000)).PublicKey(), account.Owner)

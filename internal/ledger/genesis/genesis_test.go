@@ -109,7 +109,7 @@ func FuzzReadAccounts(f *testing.F) {
 			return
 		}
 		var accounts []Account
-		err := readAccounts(bytes.NewReader(data), new(ownerCache), func(account Account, _ error) bool {
+		err := readAccounts(bytes.NewReader(data), new(ownerCache), func(protocol.ChainID) bool { return true }, func(account Account, _ error) bool {
 			accounts = append(accounts, account)
 			return true
 		})

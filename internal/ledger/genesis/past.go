@@ -69,7 +69,7 @@ type endpoint struct {
 // LoadPastChannels returns the channels that accounts define.
 func LoadPastChannels(accounts Accounts) (channels PastChannels, _ error) {
 	var totalSent float64
-	for account, err := range accounts {
+	for account, err := range accounts.IterateAll() {
 		if err != nil {
 			return PastChannels{}, err
 		}

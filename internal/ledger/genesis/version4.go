@@ -71,12 +71,9 @@ func buildRows(document *protocol.Genesis, id protocol.PartitionID, accounts Acc
 	var past []v4.OutcomeKey
 	var ids []protocol.OperationID
 	var account Account // It escapes to the heap, unlike the loop's variable.
-	for candidate, err := range accounts {
+	for candidate, err := range accounts.IteratePartition(&document.Parameters, id) {
 		if err != nil {
 			return nil, err
-		}
-		if document.PartitionOf(candidate.ID) != id {
-			continue
 		}
 		account = candidate
 		if len(leaves) > 0 && account.ID <= leaves[len(leaves)-1].Chain {

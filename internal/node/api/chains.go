@@ -147,11 +147,18 @@ func (p *partition) listChains(ctx context.Context, request *cairnv1.ListChainsR
 		return nil, err
 	}
 	response := &cairnv1.ListChainsResponse{Position: position, NextChain: listed.next}
+	if request.Summarize {
+		response.Summaries = newChainSummaries(listed.count)
+	}
 	byteCount := 0
 	for index := range listed.count {
 		view, err := listed.handles.Load(index)
 		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return nil, err
+		}
+		if request.Summarize {
+			appendChainSummary(response.Summaries, view.Chain)
+			continue
 		}
 		if byteCount >= maxPageBytes {
 			response.NextChain = new(uint64(view.Chain.ID()))
@@ -161,4 +168,20 @@ func (p *partition) listChains(ctx context.Context, request *cairnv1.ListChainsR
 		byteCount += measureHolds(response.Chains[index])
 	}
 	return response, nil
+}
+
+func newChainSummaries(chainCount int) *cairnv1.ChainSummaries {
+	newList := func() []uint64 { return make([]uint64, 0, chainCount) }
+	return &cairnv1.ChainSummaries{
+		Ids: newList(), Balances: newList(), Heights: newList(), OutboxMessages: newList(), StateHashes: make([]byte, 0, chainCount*len(protocol.Hash{})),
+	}
+}
+
+func appendChainSummary(lists *cairnv1.ChainSummaries, chain engine.Chain) {
+	stateHash := chain.ComputeStateHash()
+	lists.Ids = append(lists.Ids, uint64(chain.ID()))
+	lists.Balances = append(lists.Balances, uint64(chain.State().Balance))
+	lists.Heights = append(lists.Heights, uint64(chain.Height()))
+	lists.OutboxMessages = append(lists.OutboxMessages, chain.CountUndelivered())
+	lists.StateHashes = append(lists.StateHashes, stateHash[:]...)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
 	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/eventloop"
 	"github.com/corvane-pay/cairn/internal/fault"
@@ -222,4 +223,20 @@ func TestReadOfGarbageCollectedVersionDoesNotRefuseTheChain(t *testing.T) {
 	require.ErrorIs(t, pageErr, engine.ErrVersionExpired)
 	require.ErrorIs(t, headErr, engine.ErrVersionExpired)
 	require.True(t, convertError(pageErr).Retryable)
+}
+
+func TestSummariesAgreeWithTheListedChains(t *testing.T) {
+	f := newReadFixture(t)
+	f.saveChannels(t, 10)
+	f.runLoopInline()
+	var pages [2][]nodepool.ChainSummary
+	for index, summarize := range []bool{false, true} {
+		response, err := f.partition.listChains(t.Context(), &cairnv1.ListChainsRequest{StartChain: 1, Limit: 3, Summarize: summarize})
+		require.NoError(t, err)
+		require.Equal(t, summarize, response.Chains == nil)
+		pages[index], _, err = nodepool.ParseChainSummaries(response, 1, protocol.AdminChain)
+		require.NoError(t, err)
+	}
+	require.Len(t, pages[1], 3)
+	require.Equal(t, pages[0], pages[1])
 }

@@ -7,32 +7,30 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
-// indexObservations compares the answers about each chain with each other, and
+// indexObservations compares the answers about one chain, from current back, with each other, and
 // schedules their comparison with the replay.
-func (p *partition) indexObservations() {
-	var sorted []*observation
-	for _, current := range p.observations {
-		for sorted = sorted[:0]; current != nil; current = current.previous {
-			sorted = append(sorted, current)
-			for _, height := range slices.Compact([]protocol.BatchHeight{current.first.batchHeight, current.last.batchHeight}) {
-				p.observationsByBatch[height] = append(p.observationsByBatch[height], current)
-			}
+func (p *partition) indexObservations(current *observation) {
+	sorted := make([]*observation, 0, 4)
+	for ; current != nil; current = current.previous {
+		sorted = append(sorted, current)
+		for _, height := range slices.Compact([]protocol.BatchHeight{current.first.batchHeight, current.last.batchHeight}) {
+			p.observationsByBatch[height] = append(p.observationsByBatch[height], current)
 		}
-		slices.SortFunc(sorted, func(x, y *observation) int {
-			return cmp.Or(cmp.Compare(x.height, y.height), cmp.Compare(x.first.batchHeight, y.first.batchHeight))
-		})
-		latest := sorted[0]
-		for index, next := range sorted[1:] {
-			if previous := sorted[index]; previous.height == next.height {
-				p.compareAtEqualHeight(previous, next)
-			}
-			if latest.height < next.height && latest.last.batchHeight >= next.first.batchHeight {
-				p.addViolation(CheckEqualHashes, "chain %d has height %d at batch %d on %s, but height %d at batch %d on %s", next.chain,
-					next.height, next.first.batchHeight, next.first.name, latest.height, latest.last.batchHeight, latest.last.name)
-			}
-			if next.last.batchHeight >= latest.last.batchHeight {
-				latest = next
-			}
+	}
+	slices.SortFunc(sorted, func(x, y *observation) int {
+		return cmp.Or(cmp.Compare(x.height, y.height), cmp.Compare(x.first.batchHeight, y.first.batchHeight))
+	})
+	latest := sorted[0]
+	for index, next := range sorted[1:] {
+		if previous := sorted[index]; previous.height == next.height {
+			p.compareAtEqualHeight(previous, next)
+		}
+		if latest.height < next.height && latest.last.batchHeight >= next.first.batchHeight {
+			p.addViolation(CheckEqualHashes, "chain %d has height %d at batch %d on %s, but height %d at batch %d on %s", next.chain,
+				next.height, next.first.batchHeight, next.first.name, latest.height, latest.last.batchHeight, latest.last.name)
+		}
+		if next.last.batchHeight >= latest.last.batchHeight {
+			latest = next
 		}
 	}
 }
@@ -91,6 +89,11 @@ func (p *partition) compareWithReplay(batchHeight protocol.BatchHeight) {
 
 // checkUncertifiedObservations reports answers from batches that the network no longer has.
 func (p *partition) checkUncertifiedObservations() {
+	for _, page := range slices.Concat(slices.Collect(p.iterateListings())...) {
+		if page.batchHeight > p.end.height && len(page.chains) > 0 {
+			p.getChain(page.chains[0].ID) // An idle chain has no observation yet.
+		}
+	}
 	for batchHeight, observations := range p.observationsByBatch {
 		if batchHeight > p.end.height {
 			p.addViolation(CheckEqualHashes, "%s answered for chain %d at batch %d, but partition %d ends at batch %d",

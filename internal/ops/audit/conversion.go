@@ -102,7 +102,7 @@ func (p *partition) deriveGenesisHashes() error {
 	if !p.hasAccounts || p.accounts == nil {
 		return nil
 	}
-	for account, err := range p.accounts {
+	for account, err := range p.accounts.IterateAll() {
 		if err != nil {
 			return err
 		}

@@ -96,7 +96,7 @@ func listOutcomes(batch *protocol.CertifiedBatch) (outcomes []v4.Outcome) {
 
 // listGeneratedOutcomes returns those of a test network's past, which are in no batch.
 func (p *partition) listGeneratedOutcomes() (outcomes []v4.Outcome, _ error) {
-	for account, err := range p.accounts {
+	for account, err := range p.accounts.IterateAll() {
 		if err != nil {
 			return nil, err
 		}

@@ -162,6 +162,7 @@ func (p *partition) addClientRead(file *historyFile, read *loadhistory.ChainRead
 	err := state.stateHash.UnmarshalText([]byte(read.StateHash))
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.counts.ChainStates++
 	p.addObservation(read.Chain, state, witness{read.ValidatorName, read.BatchHeight})
 	return err
 }

@@ -9,6 +9,9 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/corvane-pay/cairn/internal/clientlib/nodepool"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
@@ -42,7 +45,6 @@ type observation struct {
 
 // addObservation records an answer. The caller must hold p.mutex.
 func (p *partition) addObservation(chain protocol.ChainID, state chainState, from witness) {
-	p.counts.ChainStates++
 	latest := p.observations[chain]
 	switch {
 	case latest == nil || latest.chainState != state:
@@ -60,53 +62,63 @@ func (a *auditor) readState(ctx context.Context) error {
 		a.addLimitation(CheckEqualHashes, StatusPartial, "the audit ended in the past, so the nodes' states were not compared; omit --at for that")
 		return nil
 	}
-	if a.accounts != nil {
-		for account, err := range a.accounts {
-			if err != nil {
-				return err
-			}
-			p := a.getPartition(account.ID)
-			p.genesisChains = append(p.genesisChains, Balance{account.ID, account.Balance})
-		}
+	var genesisReader errgroup.Group
+	genesisReader.Go(a.readGenesisChains)
+	var err error
+	if !a.hasFullModel {
+		err = a.startFromState(ctx) // It does not use the genesis chains.
+	} else if err = genesisReader.Wait(); err == nil {
+		err = a.startFromModel(ctx)
 	}
-	for _, p := range a.partitions {
-		if len(p.chains) == 0 && len(p.observations) == 0 {
-			p.chains, p.observations = make(map[protocol.ChainID]*chainModel, len(p.genesisChains)), make(map[protocol.ChainID]*observation, len(p.genesisChains))
-		}
-	}
-	prepare := a.startFromState
-	if a.closing != nil {
-		prepare = a.startFromClosing
-	} else if a.hasFullModel {
-		prepare = a.startFromGenesis
-	}
-	if err := prepare(ctx); err != nil {
+	if err = cmp.Or(err, genesisReader.Wait()); err != nil {
 		return err
 	}
 	return a.forEachPartition(func(p *partition) error {
 		p.listOtherHosts(ctx)
-		p.indexObservations()
+		p.indexListings()
 		return nil
 	})
 }
 
-// listAllChains records the chains of the first host that lists them all, and passes
-// each to visit. A chain is visited again if its host fails later.
-func (p *partition) listAllChains(ctx context.Context, visit func(protocol.ChainID, chainState)) (err error) {
+func (a *auditor) readGenesisChains() error {
+	if a.accounts == nil {
+		return nil
+	}
+	for _, p := range a.partitions {
+		share := a.countChainsPerPartition()
+		p.genesisChains = make([]Balance, 0, share+share/100)
+	}
+	for account, err := range a.accounts.IterateAll() {
+		if err != nil {
+			return err
+		}
+		p := a.getPartition(account.ID)
+		p.genesisChains = append(p.genesisChains, Balance{account.ID, account.Balance})
+	}
+	return nil
+}
+
+func (a *auditor) countChainsPerPartition() int { return int(a.genesis.ChainCount) / len(a.partitions) }
+
+// listAllChains sets fullListing to the pages of the first host that lists every chain.
+func (p *partition) listAllChains(ctx context.Context) (err error) {
 	rangeCount := uint64(1)
-	if len(p.genesisChains) >= p.options.minChainsForRanges {
+	if p.countChainsPerPartition() >= p.options.minChainsForRanges {
 		rangeCount = concurrentRanges
 	}
 	width := protocol.ChainID(math.MaxUint64/rangeCount + 1)
 	for _, candidate := range p.hosts {
-		err = p.runCalls(int(rangeCount), func(index int) error {
+		ranges := make([]chainListing, rangeCount)
+		err = p.runCalls(len(ranges), func(index int) (err error) {
 			first := protocol.ChainID(index) * width
-			return p.listChains(ctx, candidate.node, first, first+width-1, math.MaxInt, visit)
+			ranges[index], err = p.listChains(ctx, candidate.node, first, first+width-1, math.MaxInt)
+			return err
 		})
 		if err == nil {
-			p.listedHost = candidate.node
+			p.listedHost, p.fullListing = candidate.node, slices.Concat(ranges...)
 			return nil
 		}
+		p.otherListings = append(p.otherListings, slices.Concat(ranges...))
 	}
 	return fmt.Errorf("no node lists every chain: %w", err)
 }
@@ -114,91 +126,75 @@ func (p *partition) listAllChains(ctx context.Context, visit func(protocol.Chain
 // listOtherHosts records the chains of the remaining hosts. Above maxComparedChains,
 // each lists a different range.
 func (p *partition) listOtherHosts(ctx context.Context) {
-	pages := slices.SortedFunc(slices.Values(p.listedPages), func(a, b listedPage) int { return cmp.Compare(a.start, b.start) })
-	ids := make([]protocol.ChainID, 0, len(p.observations))
-	for _, page := range pages {
-		if page.name == p.listedHost.Name {
-			ids = append(ids, page.chains...)
-		}
-	}
-	limit := maxComparedChains / len(p.partitions) / len(p.hosts)
-	if limit < len(ids) {
+	chainCount, limit := p.fullListing.countChains(), maxComparedChains/len(p.partitions)/len(p.hosts)
+	if limit < chainCount {
 		p.addLimitation(CheckEqualHashes, StatusPartial, "one node per partition was checked on every chain, and each other on a range of %d", limit)
 	}
-	var listings sync.WaitGroup
+	listings := make([]chainListing, len(p.hosts))
+	var calls sync.WaitGroup
 	for index, other := range p.hosts {
-		if other.node == p.listedHost || len(ids) == 0 {
+		if other.node == p.listedHost || chainCount == 0 {
 			continue
 		}
-		listings.Go(func() {
+		calls.Go(func() {
 			var start protocol.ChainID
-			if offset := max(0, len(ids)-limit) * index / max(1, len(p.hosts)-1); offset > 0 {
-				start = ids[offset]
+			if offset := max(0, chainCount-limit) * index / max(1, len(p.hosts)-1); offset > 0 {
+				start = p.fullListing.getChainAt(min(offset, chainCount-1))
 			}
-			_ = p.listChains(ctx, other.node, start, math.MaxUint64, limit, func(protocol.ChainID, chainState) {}) // It reports the node.
+			listings[index], _ = p.listChains(ctx, other.node, start, math.MaxUint64, limit) // It reports the node.
 		})
 	}
-	listings.Wait()
+	calls.Wait()
+	p.otherListings = append(p.otherListings, listings...)
 }
 
-// listChains records the chains of target from start, until it has passed last or has at least limit.
-func (p *partition) listChains(
-	ctx context.Context, target *node, start, last protocol.ChainID, limit int, visit func(protocol.ChainID, chainState),
-) error {
+// listChains returns the pages of target from start, until it has passed last or has at least limit chains.
+// With an error, it returns those before it.
+func (p *partition) listChains(ctx context.Context, target *node, start, last protocol.ChainID, limit int) (listing chainListing, _ error) {
 	p.callSlots <- struct{}{}
 	defer func() { <-p.callSlots }()
-	for next := new(uint64(start)); next != nil && *next <= uint64(last) && limit > 0; {
-		callContext, cancel := context.WithTimeout(ctx, callTimeout)
-		page, err := target.Service.ListChains(callContext, &cairnv1.ListChainsRequest{Partition: uint32(p.id), StartChain: *next, Options: p.buildReadOptions()})
-		cancel()
-		if err == nil && len(page.Chains) == 0 && page.NextChain != nil {
-			err = errors.New("page is empty and is not the last")
-		}
-		if err == nil {
-			if end := slices.IndexFunc(page.Chains, func(chain *cairnv1.Chain) bool { return chain.Id > uint64(last) }); end >= 0 {
-				page.Chains, page.NextChain = page.Chains[:end], new(page.Chains[end].Id)
-			}
-			err = p.recordPage(target, protocol.ChainID(*next), page, visit)
-		}
+	for limit > 0 {
+		page, err := p.readPage(ctx, target, start, last)
 		if err != nil {
-			p.addUncheckedNode(target, fmt.Sprintf("list partition %d from chain %d: %v", p.id, *next, err))
-			return err
+			p.addUncheckedNode(target, fmt.Sprintf("list partition %d from chain %d: %v", p.id, start, err))
+			return listing, err
 		}
-		next, limit = page.NextChain, limit-len(page.Chains)
+		listing = append(listing, page)
+		if page.last == last {
+			break
+		}
+		start, limit = page.last+1, limit-len(page.chains)
 	}
-	return nil
+	return listing, nil
 }
 
-func (p *partition) recordPage(target *node, start protocol.ChainID, page *cairnv1.ListChainsResponse, visit func(protocol.ChainID, chainState)) error {
+// readPage returns the page from start, without the chains after last.
+func (p *partition) readPage(ctx context.Context, target *node, start, last protocol.ChainID) (listedPage, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	response, err := target.Service.ListChains(ctx, &cairnv1.ListChainsRequest{
+		Partition: uint32(p.id), StartChain: uint64(start), Summarize: true, Options: p.buildReadOptions(),
+	})
+	if err != nil {
+		return listedPage{}, err
+	}
+	page := listedPage{witness: witness{target.Name, protocol.BatchHeight(response.Position.GetBatchHeight())}, start: start}
+	if page.chains, page.last, err = nodepool.ParseChainSummaries(response, start, last); err != nil {
+		if errors.Is(err, nodepool.ErrChainOrder) {
+			p.addViolation(CheckEqualHashes, "%s lists partition %d wrongly: %v", target.Name, p.id, err)
+		}
+		return listedPage{}, err
+	}
+	p.observePosition(response.Position)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.latestTimestamp = max(p.latestTimestamp, protocol.Timestamp(page.Position.GetTimestampMs()))
-	listed := listedPage{witness{target.Name, protocol.BatchHeight(page.Position.GetBatchHeight())}, start, page.NextChain, make([]protocol.ChainID, 0, len(page.Chains))}
-	for _, chain := range page.Chains {
-		state := chainState{height: protocol.BlockHeight(chain.Height), balance: protocol.Amount(chain.Balance), outboxSize: chain.OutboxMessages}
-		if err := state.stateHash.UnmarshalText([]byte(chain.StateHash)); err != nil {
-			return fmt.Errorf("state hash of chain %d: %w", chain.Id, err)
-		}
-		p.addObservation(protocol.ChainID(chain.Id), state, listed.witness)
-		listed.chains = append(listed.chains, protocol.ChainID(chain.Id))
-		visit(protocol.ChainID(chain.Id), state)
-	}
-	p.listedPages = append(p.listedPages, listed)
-	return nil
+	p.counts.ChainStates += len(page.chains)
+	return page, nil
 }
 
 // findGenesisChain returns the index in genesisChains of the first chain at or after id.
 func (p *partition) findGenesisChain(id protocol.ChainID) (index int, found bool) {
 	return slices.BinarySearchFunc(p.genesisChains, id, func(entry Balance, id protocol.ChainID) int { return cmp.Compare(entry.Chain, id) })
-}
-
-// listedPage is the range of chains that one answer covers, and the chains that it lists.
-type listedPage struct {
-	witness
-	start protocol.ChainID
-	// next is nil for the last page.
-	next   *uint64
-	chains []protocol.ChainID
 }
 
 // checkPagesAreComplete checks that each page lists every chain in its range that existed at its batch. It must follow the replay.
@@ -207,10 +203,8 @@ func (p *partition) checkPagesAreComplete() {
 		id   protocol.ChainID
 		from protocol.BatchHeight
 	}
-	existing := make([]existingChain, 0, len(p.genesisChains))
-	for _, account := range p.genesisChains {
-		existing = append(existing, existingChain{id: account.Chain})
-	}
+	// Each page that covers an idle chain lists it.
+	var existing []existingChain
 	for id, chain := range p.chains {
 		if chain.height > chain.startHeight {
 			existing = append(existing, existingChain{id, chain.firstBatchHeight})
@@ -225,15 +219,22 @@ func (p *partition) checkPagesAreComplete() {
 	}
 	slices.SortFunc(existing, func(a, b existingChain) int { return cmp.Or(cmp.Compare(a.id, b.id), cmp.Compare(a.from, b.from)) })
 	existing = slices.CompactFunc(existing, func(a, b existingChain) bool { return a.id == b.id })
-	for _, page := range p.listedPages {
-		index, _ := slices.BinarySearchFunc(existing, page.start, func(chain existingChain, id protocol.ChainID) int { return cmp.Compare(chain.id, id) })
-		for _, chain := range existing[index:] {
-			if page.next != nil && uint64(chain.id) >= *page.next {
-				break
-			}
-			if _, isListed := slices.BinarySearch(page.chains, chain.id); !isListed && chain.from <= page.batchHeight {
+	existing = slices.DeleteFunc(existing, func(chain existingChain) bool {
+		_, isInGenesis := p.findGenesisChain(chain.id)
+		return isInGenesis
+	})
+	for _, page := range slices.Concat(slices.Collect(p.iterateListings())...) {
+		requireChain := func(chain existingChain) {
+			if _, isListed := page.findChain(chain.id); !isListed && chain.from <= page.batchHeight {
 				p.addViolation(CheckEqualHashes, "%s does not list chain %d at batch %d, although it exists at batch %d", page.name, chain.id, page.batchHeight, chain.from)
 			}
+		}
+		for index, _ := p.findGenesisChain(page.start); index < len(p.genesisChains) && p.genesisChains[index].Chain <= page.last; index++ {
+			requireChain(existingChain{id: p.genesisChains[index].Chain})
+		}
+		index, _ := slices.BinarySearchFunc(existing, page.start, func(chain existingChain, id protocol.ChainID) int { return cmp.Compare(chain.id, id) })
+		for ; index < len(existing) && existing[index].id <= page.last; index++ {
+			requireChain(existing[index])
 		}
 	}
 }

@@ -2,11 +2,13 @@ package audit
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
 // newFixtureWithLateChains adds chains 5 and 7, whose first blocks are in batch 2.
@@ -42,4 +44,48 @@ func TestListingBeforeTheFirstBlockOfAChainIsComplete(t *testing.T) {
 		f.options, f.nodes[2].statusHeight, f.nodes[2].listHeight = options, 1, 1
 		f.requireCleanAudit(t)
 	}
+}
+
+func TestAuditFromStateComparesAnIdleChainOnceABatchChangesIt(t *testing.T) {
+	f := newFixture()
+	f.options.StateOnly = true
+	for _, listed := range f.nodes {
+		listed.statusHeight, listed.listHeight = 1, 3
+	}
+	alterListings(0, 2, func(c *cairnv1.Chain) { c.Height, c.StateHash = 0, computeStateHash(2, 0).String() })(f)
+	report, err := f.runAudit(t)
+	require.NoError(t, err)
+	require.ErrorContains(t, report.Err(), "chain 2 at batch 3 has height 0")
+}
+
+func TestAuditFromStateComparesAChainThatOnlyOneNodeLists(t *testing.T) {
+	for nodeIndex := range 3 {
+		f := newFixtureWithLateChains()
+		f.options.StateOnly = true
+		for index, other := range f.nodes {
+			if index != nodeIndex {
+				other.omittedChains = []uint64{7}
+			}
+		}
+		report, err := f.runAudit(t)
+		require.NoError(t, err)
+		require.ErrorContains(t, report.Err(), "does not list chain 7")
+	}
+}
+
+func TestPageThatIsOutOfOrderIsAViolation(t *testing.T) {
+	runViolationCases(t, Options{StateOnly: true}, []violationCase{
+		{"before its start", CheckEqualHashes, "out of order", alterListings(2, 2, func(c *cairnv1.Chain) { c.Id = 1 })},
+	})
+}
+
+func TestMergedBalancesAreInChainOrder(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	lists, expected := make([][]Balance, 7), []Balance{}
+	for chain := range protocol.ChainID(500) {
+		index := random.IntN(len(lists) - 1)
+		expected = append(expected, Balance{chain, protocol.Amount(index)})
+		lists[index] = append(lists[index], expected[chain])
+	}
+	require.Equal(t, expected, mergeBalances(lists))
 }

@@ -21,12 +21,13 @@ type partition struct {
 	mutex sync.Mutex
 	// hosts is in descending order of batch height.
 	hosts []host
-	// listedHost has listed every chain.
+	// listedHost has listed every chain, in fullListing.
 	listedHost          *node
+	fullListing         chainListing
+	otherListings       []chainListing
 	latestTimestamp     protocol.Timestamp
 	observations        map[protocol.ChainID]*observation
 	observationsByBatch map[protocol.BatchHeight][]*observation
-	listedPages         []listedPage
 	// clientResults holds what clients recorded about operations of this partition's chains.
 	clientResults map[operationKey]*clientResult
 	votes         map[voteKey]protocol.Hash
@@ -156,12 +157,15 @@ func (a *auditor) getPartition(chain protocol.ChainID) *partition {
 	return a.partitions[a.genesis.PartitionOf(chain)]
 }
 
-// getChain returns the model of a chain, creating it if the start state lacks it.
+// getChain returns the model of a chain, creating it if the chain is idle or the start state lacks it.
 func (p *partition) getChain(id protocol.ChainID) *chainModel {
 	chain := p.chains[id]
 	if chain == nil {
 		chain = &chainModel{hasStartBalance: p.accounts != nil || p.closing != nil || !p.hasFullModel}
 		p.chains[id] = chain
+		if !p.hasFullModel {
+			p.loadListedChain(id, chain)
+		}
 	}
 	return chain
 }

@@ -187,7 +187,7 @@ func (m *version4Model) checkConfirmedCounts(states []v4.StreamState) {
 		} else {
 			counts[m.genesis.PartitionOf(applied.firstHop)]++
 		}
-		if chain := m.chains[key.chain]; chain == nil || chain.startHeight < max(applied.blockHeight, 1) {
+		if chain, _ := m.fullListing.findChain(key.chain); chain == nil || chain.Height < max(applied.blockHeight, 1) {
 			m.addViolation(CheckClientResults, "payment %s of chain %d was confirmed in block %d, which the chain does not have",
 				key.id, key.chain, applied.blockHeight)
 		}

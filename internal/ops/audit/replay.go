@@ -254,6 +254,11 @@ func (a *auditor) checkSupply(ledger *Ledger) {
 	for index := range ledger.Balances {
 		balance := &ledger.Balances[index]
 		balance.Amount += a.getPartition(balance.Chain).chains[balance.Chain].startBalance
+	}
+	if !a.hasFullModel { // It has only one ledger, so no chain has been loaded since that was captured.
+		ledger.Balances = a.addIdleBalances(ledger.Balances)
+	}
+	for _, balance := range ledger.Balances {
 		if balance.Amount > ledger.Supply {
 			a.addViolation(CheckConservation, "chain %d has balance %d, more than the supply", balance.Chain, balance.Amount)
 		}

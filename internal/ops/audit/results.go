@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"slices"
+
 	"github.com/corvane-pay/cairn/internal/protocol"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 )
@@ -165,8 +167,9 @@ func (a *auditor) checkExpectedBalances(ledger *Ledger) {
 	}
 }
 
+// computeExpectations omits the chains that have their opening balances and no payment.
 func (a *auditor) computeExpectations(ledger *Ledger) map[protocol.ChainID]*balanceExpectation {
-	expectations := make(map[protocol.ChainID]*balanceExpectation, len(ledger.Balances))
+	expectations := map[protocol.ChainID]*balanceExpectation{}
 	getExpectation := func(chain protocol.ChainID) *balanceExpectation {
 		expectation := expectations[chain]
 		if expectation == nil {
@@ -175,14 +178,7 @@ func (a *auditor) computeExpectations(ledger *Ledger) map[protocol.ChainID]*bala
 		}
 		return expectation
 	}
-	for _, p := range a.partitions {
-		for _, balance := range p.genesisChains {
-			getExpectation(balance.Chain).surplus = -balance.Amount
-		}
-	}
-	for _, balance := range ledger.Balances {
-		getExpectation(balance.Chain).surplus += balance.Amount
-	}
+	a.visitBalanceChanges(ledger.Balances, func(chain protocol.ChainID, change protocol.Amount) { getExpectation(chain).surplus = change })
 	for _, payment := range ledger.InFlight {
 		getExpectation(payment.FinalRecipient).surplus += payment.Amount
 	}
@@ -203,6 +199,30 @@ func (a *auditor) computeExpectations(ledger *Ledger) map[protocol.ChainID]*bala
 		}
 	}
 	return expectations
+}
+
+// visitBalanceChanges calls visit for each chain whose balance is not that of genesis. A chain that one of them lacks has 0 there.
+func (a *auditor) visitBalanceChanges(balances []Balance, visit func(chain protocol.ChainID, change protocol.Amount)) {
+	remaining := make([][]Balance, len(a.partitions))
+	for _, p := range a.partitions {
+		remaining[p.id] = p.genesisChains
+	}
+	for _, balance := range balances {
+		opening := &remaining[a.genesis.PartitionOf(balance.Chain)]
+		for ; len(*opening) > 0 && (*opening)[0].Chain <= balance.Chain; *opening = (*opening)[1:] {
+			if first := (*opening)[0]; first.Chain == balance.Chain {
+				balance.Amount -= first.Amount
+			} else {
+				visit(first.Chain, -first.Amount)
+			}
+		}
+		if balance.Amount != 0 {
+			visit(balance.Chain, balance.Amount)
+		}
+	}
+	for _, absent := range slices.Concat(remaining...) {
+		visit(absent.Chain, -absent.Amount)
+	}
 }
 
 // isAlwaysOpen reports whether chain is in genesis and not known to be closed, and so has refunded nothing.

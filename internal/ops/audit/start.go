@@ -13,7 +13,23 @@ import (
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
-func (a *auditor) startFromGenesis(ctx context.Context) error {
+// startFromModel lists the chains that the replay from genesis, or from the loaded closing, must arrive at.
+func (a *auditor) startFromModel(ctx context.Context) error {
+	for _, p := range a.partitions {
+		if len(p.chains) == 0 && len(p.observations) == 0 {
+			p.chains = make(map[protocol.ChainID]*chainModel, len(p.genesisChains))
+			p.observations = make(map[protocol.ChainID]*observation, len(p.genesisChains))
+		}
+	}
+	if a.closing == nil {
+		if err := a.startFromGenesis(); err != nil {
+			return err
+		}
+	}
+	return a.forEachPartition(func(p *partition) error { return p.listAllChains(ctx) })
+}
+
+func (a *auditor) startFromGenesis() error {
 	if a.accounts == nil {
 		a.addLimitation(CheckConservation, StatusPartial, "without the genesis accounts file, only the total of the opening balances was checked")
 		if !a.mayConvert() {
@@ -26,7 +42,7 @@ func (a *auditor) startFromGenesis(ctx context.Context) error {
 		for _, balance := range p.genesisChains {
 			p.getChain(balance.Chain).startBalance = balance.Amount
 		}
-		return p.listAllChains(ctx, func(protocol.ChainID, chainState) {})
+		return nil
 	})
 }
 
@@ -41,7 +57,7 @@ func (a *auditor) loadGenesisState() (err error) {
 			return err
 		}
 	}
-	for account, err := range a.accounts {
+	for account, err := range a.accounts.IterateAll() {
 		if err != nil {
 			return err
 		}
@@ -51,11 +67,6 @@ func (a *auditor) loadGenesisState() (err error) {
 		p.hasAccounts = true
 	}
 	return nil
-}
-
-// startFromClosing lists the chains that the replay from the loaded closing must arrive at.
-func (a *auditor) startFromClosing(ctx context.Context) error {
-	return a.forEachPartition(func(p *partition) error { return p.listAllChains(ctx, func(protocol.ChainID, chainState) {}) })
 }
 
 // startFromState builds the model from listings that follow the start cut.
@@ -81,15 +92,14 @@ func (a *auditor) startFromState(ctx context.Context) error {
 		if p.version4 != nil {
 			p.version4.state = nil
 		}
-		var senders []protocol.ChainID
-		err := p.listAllChains(ctx, func(id protocol.ChainID, state chainState) {
-			*p.getChain(id) = chainModel{startHeight: state.height, height: state.height, startBalance: state.balance, hasStartBalance: true}
-			if state.outboxSize > 0 && p.version4 == nil {
-				senders = append(senders, id)
-			}
-		})
-		if err != nil {
+		if err := p.listAllChains(ctx); err != nil || p.version4 != nil {
 			return err
+		}
+		var senders []protocol.ChainID
+		for chain := range p.fullListing.iterateChains() {
+			if chain.OutboxMessages > 0 {
+				senders = append(senders, chain.ID)
+			}
 		}
 		return p.runCalls(len(senders), func(index int) error { return p.listOutbox(ctx, senders[index]) })
 	})

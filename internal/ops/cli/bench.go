@@ -37,6 +37,7 @@ func newBenchRejoinCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.IntVar(&options.JoinerCount, "joiners", 1, "number of validators to wipe at once; they are the last of the nodes file")
 	flags.BoolVar(&options.SingleNode, "single-node", false, "wipe only the first node of each joiner")
+	flags.IntVar(&options.PausedValidatorCount, "paused-validators", 0, "number of other validators to pause during each rejoin")
 	flags.BoolVar(&options.KeepData, "keep-data", false, "kill and restart the joiners without wiping their disks")
 	flags.BoolVar(&options.SkipPlainCopy, "skip-plain-copy", false, "do not time a plain copy of the downloaded bytes")
 	flags.DurationSliceVar(&options.WipeAfter, "wipe-after", []time.Duration{45 * time.Second}, "`durations` of the load before each wipe")

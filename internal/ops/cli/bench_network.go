@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -29,6 +30,9 @@ const (
 	benchBalance       = 1_000_000_000
 	benchLaunchTimeout = 10 * time.Minute
 )
+
+// maxReplayedChains bounds a network that is audited from genesis, which takes about 700 bytes for each chain.
+const maxReplayedChains = 1 << 24
 
 // benchFlags holds the flags that all benchmarks share.
 type benchFlags struct {
@@ -66,6 +70,7 @@ func addBenchFlags(command *cobra.Command) *benchFlags {
 	addAccountMixFlags(flags, &b.config.Profile.AccountMix)
 	addReaderFlags(flags, &b.config.Readers)
 	flags.IntVar(&b.config.ClientCount, "clients", 1, clientsUsage)
+	flags.StringSliceVar(&b.config.WorkerAddresses, "load-workers", nil, "`addresses` of \"cairn load serve\" processes that submit the load; needs --network")
 	flags.DurationVar(&b.config.LatencyLimit, "latency-limit", bench.DefaultLatencyLimit, "limit on the settlement p99 of every 10 s window")
 	flags.StringVar(&b.config.HistoryPath, "history", "", "`file` that keeps the history of the load (default a temporary one)")
 	flags.DurationVar(&b.config.Timeout, "timeout", 5*time.Minute, "limit on each rejoin, and on each wait for all validators to be current and idle")
@@ -87,6 +92,9 @@ func (b *benchFlags) parseFlags() (err error) {
 	}
 	if b.config.Timeout <= 0 {
 		return fmt.Errorf("--timeout is %s, expected a positive duration", b.config.Timeout)
+	}
+	if len(b.config.WorkerAddresses) > 0 && b.config.Path == "" {
+		return errors.New("--load-workers needs --network, because the workers need its directory")
 	}
 	if b.config.Age < 0 {
 		return fmt.Errorf("--age is %s, expected at least 0", b.config.Age)
@@ -141,7 +149,7 @@ func (b *benchFlags) runBenchmark(result benchResult, measure func(*bench.Sessio
 	hasFailed := err != nil || len(verdict.Violations) > 0
 	// The audit of a failed network can take long, so the report does not wait for it.
 	err = errors.Join(err, b.writeReport(result, &verdict.Diagnostics, hasFailed))
-	outcome, auditErr := b.auditNetwork()
+	outcome, auditErr := b.auditNetwork(summary.Chains)
 	hasFailed = hasFailed || auditErr != nil
 	summary.Audit, summary.Valid = outcome, !hasFailed && !b.skipAudit
 	return errors.Join(err, auditErr, b.writeReport(result, &verdict.Diagnostics, hasFailed), b.printResult(result, &verdict))
@@ -166,12 +174,16 @@ func (b *benchFlags) openNetwork(workDirectory string) (closeNetwork func() erro
 }
 
 // auditNetwork runs the audit command, with its output on standard error.
-func (b *benchFlags) auditNetwork() (outcome string, err error) {
+func (b *benchFlags) auditNetwork(chainCount int) (outcome string, err error) {
 	if b.skipAudit {
 		return "skipped", nil
 	}
 	printProgress(b.command, "Auditing")
 	arguments := []string{"audit", "--network", b.config.Path, "--history", b.config.HistoryPath}
+	if chainCount > maxReplayedChains {
+		arguments = append(arguments, "--state-only")
+	}
+	debug.FreeOSMemory()
 	exitCode := Run(b.command.Context(), arguments, b.command.ErrOrStderr(), b.command.ErrOrStderr())
 	if cause := context.Cause(b.command.Context()); cause != nil {
 		return "interrupted", fmt.Errorf("the audit was interrupted: %w", cause)

@@ -17,13 +17,13 @@ func TestInterruptedAuditIsNotReportedAsFailed(t *testing.T) {
 	flags.command.SetContext(ctx)
 	flags.command.SetErr(io.Discard)
 
-	outcome, err := flags.auditNetwork()
+	outcome, err := flags.auditNetwork(1)
 	require.EqualError(t, err, "the audit failed")
 	require.Equal(t, "failed", outcome)
 
 	cancel()
 
-	outcome, err = flags.auditNetwork()
+	outcome, err = flags.auditNetwork(1)
 	require.EqualError(t, err, "the audit was interrupted: context canceled")
 	require.Equal(t, "interrupted", outcome)
 }

@@ -74,7 +74,7 @@ func newLoadCommand() *cobra.Command {
 	command.MarkFlagsRequiredTogether("rate", "duration")
 	command.MarkFlagsMutuallyExclusive("trace", "rate")
 	command.MarkFlagsMutuallyExclusive("trace", "shards")
-	command.AddCommand(newLoadMergeCommand())
+	command.AddCommand(newLoadMergeCommand(), newLoadServeCommand())
 	return command
 }
 

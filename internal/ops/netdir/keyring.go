@@ -75,6 +75,16 @@ func (k *Keyring) FindOwnerKey(chain protocol.ChainID) (PrivateKey, error) {
 	return keys[0], nil
 }
 
+// CountSharedKeys returns OwnerKeyCount if every chain has only its derived key, and otherwise 0.
+func (k *Keyring) CountSharedKeys() uint64 {
+	k.mutex.RLock()
+	defer k.mutex.RUnlock()
+	if len(k.ownerKeys) > 0 {
+		return 0
+	}
+	return k.OwnerKeyCount
+}
+
 // ListOwnerKeys returns every key that the keyring has for chain, newest first.
 func (k *Keyring) ListOwnerKeys(chain protocol.ChainID) []PrivateKey {
 	k.mutex.RLock()

@@ -599,8 +599,10 @@ type ListChainsRequest struct {
 	// The lowest chain ID to return.
 	StartChain uint64 `protobuf:"varint,2,opt,name=start_chain,json=startChain,proto3" json:"start_chain,omitempty"`
 	// The default and maximum is 1,000.
-	Limit         uint32       `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	Options       *ReadOptions `protobuf:"bytes,4,opt,name=options,proto3" json:"options,omitempty"`
+	Limit   uint32       `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Options *ReadOptions `protobuf:"bytes,4,opt,name=options,proto3" json:"options,omitempty"`
+	// Return summaries instead of chains. They have a fifth of the size.
+	Summarize     bool `protobuf:"varint,5,opt,name=summarize,proto3" json:"summarize,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -663,20 +665,106 @@ func (x *ListChainsRequest) GetOptions() *ReadOptions {
 	return nil
 }
 
+func (x *ListChainsRequest) GetSummarize() bool {
+	if x != nil {
+		return x.Summarize
+	}
+	return false
+}
+
+// ChainSummaries describes chains in parallel lists, sorted by ID.
+type ChainSummaries struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Ids            []uint64               `protobuf:"fixed64,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	Balances       []uint64               `protobuf:"varint,2,rep,packed,name=balances,proto3" json:"balances,omitempty"`
+	Heights        []uint64               `protobuf:"varint,3,rep,packed,name=heights,proto3" json:"heights,omitempty"`
+	OutboxMessages []uint64               `protobuf:"varint,4,rep,packed,name=outbox_messages,json=outboxMessages,proto3" json:"outbox_messages,omitempty"`
+	// 32 bytes for each chain.
+	StateHashes   []byte `protobuf:"bytes,5,opt,name=state_hashes,json=stateHashes,proto3" json:"state_hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChainSummaries) Reset() {
+	*x = ChainSummaries{}
+	mi := &file_cairn_v1_read_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChainSummaries) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChainSummaries) ProtoMessage() {}
+
+func (x *ChainSummaries) ProtoReflect() protoreflect.Message {
+	mi := &file_cairn_v1_read_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChainSummaries.ProtoReflect.Descriptor instead.
+func (*ChainSummaries) Descriptor() ([]byte, []int) {
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ChainSummaries) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *ChainSummaries) GetBalances() []uint64 {
+	if x != nil {
+		return x.Balances
+	}
+	return nil
+}
+
+func (x *ChainSummaries) GetHeights() []uint64 {
+	if x != nil {
+		return x.Heights
+	}
+	return nil
+}
+
+func (x *ChainSummaries) GetOutboxMessages() []uint64 {
+	if x != nil {
+		return x.OutboxMessages
+	}
+	return nil
+}
+
+func (x *ChainSummaries) GetStateHashes() []byte {
+	if x != nil {
+		return x.StateHashes
+	}
+	return nil
+}
+
 type ListChainsResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Position *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
 	// Sorted by ID.
 	Chains []*Chain `protobuf:"bytes,2,rep,name=chains,proto3" json:"chains,omitempty"`
 	// The start_chain of the next page. It is absent on the last page.
-	NextChain     *uint64 `protobuf:"varint,3,opt,name=next_chain,json=nextChain,proto3,oneof" json:"next_chain,omitempty"`
+	NextChain     *uint64         `protobuf:"varint,3,opt,name=next_chain,json=nextChain,proto3,oneof" json:"next_chain,omitempty"`
+	Summaries     *ChainSummaries `protobuf:"bytes,4,opt,name=summaries,proto3" json:"summaries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListChainsResponse) Reset() {
 	*x = ListChainsResponse{}
-	mi := &file_cairn_v1_read_proto_msgTypes[10]
+	mi := &file_cairn_v1_read_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -688,7 +776,7 @@ func (x *ListChainsResponse) String() string {
 func (*ListChainsResponse) ProtoMessage() {}
 
 func (x *ListChainsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[10]
+	mi := &file_cairn_v1_read_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -701,7 +789,7 @@ func (x *ListChainsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChainsResponse.ProtoReflect.Descriptor instead.
 func (*ListChainsResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{10}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListChainsResponse) GetPosition() *Position {
@@ -725,6 +813,13 @@ func (x *ListChainsResponse) GetNextChain() uint64 {
 	return 0
 }
 
+func (x *ListChainsResponse) GetSummaries() *ChainSummaries {
+	if x != nil {
+		return x.Summaries
+	}
+	return nil
+}
+
 // Record is an owner-written name and value.
 type Record struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -736,7 +831,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_cairn_v1_read_proto_msgTypes[11]
+	mi := &file_cairn_v1_read_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +843,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[11]
+	mi := &file_cairn_v1_read_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +856,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{11}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Record) GetKey() []byte {
@@ -789,7 +884,7 @@ type GetRecordRequest struct {
 
 func (x *GetRecordRequest) Reset() {
 	*x = GetRecordRequest{}
-	mi := &file_cairn_v1_read_proto_msgTypes[12]
+	mi := &file_cairn_v1_read_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +896,7 @@ func (x *GetRecordRequest) String() string {
 func (*GetRecordRequest) ProtoMessage() {}
 
 func (x *GetRecordRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[12]
+	mi := &file_cairn_v1_read_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +909,7 @@ func (x *GetRecordRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRecordRequest.ProtoReflect.Descriptor instead.
 func (*GetRecordRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{12}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetRecordRequest) GetChain() uint64 {
@@ -848,7 +943,7 @@ type GetRecordResponse struct {
 
 func (x *GetRecordResponse) Reset() {
 	*x = GetRecordResponse{}
-	mi := &file_cairn_v1_read_proto_msgTypes[13]
+	mi := &file_cairn_v1_read_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +955,7 @@ func (x *GetRecordResponse) String() string {
 func (*GetRecordResponse) ProtoMessage() {}
 
 func (x *GetRecordResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[13]
+	mi := &file_cairn_v1_read_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +968,7 @@ func (x *GetRecordResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRecordResponse.ProtoReflect.Descriptor instead.
 func (*GetRecordResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{13}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetRecordResponse) GetPosition() *Position {
@@ -903,7 +998,7 @@ type ListRecordsRequest struct {
 
 func (x *ListRecordsRequest) Reset() {
 	*x = ListRecordsRequest{}
-	mi := &file_cairn_v1_read_proto_msgTypes[14]
+	mi := &file_cairn_v1_read_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +1010,7 @@ func (x *ListRecordsRequest) String() string {
 func (*ListRecordsRequest) ProtoMessage() {}
 
 func (x *ListRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[14]
+	mi := &file_cairn_v1_read_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1023,7 @@ func (x *ListRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRecordsRequest.ProtoReflect.Descriptor instead.
 func (*ListRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{14}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListRecordsRequest) GetChain() uint64 {
@@ -972,7 +1067,7 @@ type ListRecordsResponse struct {
 
 func (x *ListRecordsResponse) Reset() {
 	*x = ListRecordsResponse{}
-	mi := &file_cairn_v1_read_proto_msgTypes[15]
+	mi := &file_cairn_v1_read_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1079,7 @@ func (x *ListRecordsResponse) String() string {
 func (*ListRecordsResponse) ProtoMessage() {}
 
 func (x *ListRecordsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[15]
+	mi := &file_cairn_v1_read_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1092,7 @@ func (x *ListRecordsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRecordsResponse.ProtoReflect.Descriptor instead.
 func (*ListRecordsResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{15}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListRecordsResponse) GetPosition() *Position {
@@ -1037,7 +1132,7 @@ type ListOutboxRequest struct {
 
 func (x *ListOutboxRequest) Reset() {
 	*x = ListOutboxRequest{}
-	mi := &file_cairn_v1_read_proto_msgTypes[16]
+	mi := &file_cairn_v1_read_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1144,7 @@ func (x *ListOutboxRequest) String() string {
 func (*ListOutboxRequest) ProtoMessage() {}
 
 func (x *ListOutboxRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[16]
+	mi := &file_cairn_v1_read_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1157,7 @@ func (x *ListOutboxRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOutboxRequest.ProtoReflect.Descriptor instead.
 func (*ListOutboxRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{16}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListOutboxRequest) GetChain() uint64 {
@@ -1112,7 +1207,7 @@ type ListOutboxResponse struct {
 
 func (x *ListOutboxResponse) Reset() {
 	*x = ListOutboxResponse{}
-	mi := &file_cairn_v1_read_proto_msgTypes[17]
+	mi := &file_cairn_v1_read_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1219,7 @@ func (x *ListOutboxResponse) String() string {
 func (*ListOutboxResponse) ProtoMessage() {}
 
 func (x *ListOutboxResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[17]
+	mi := &file_cairn_v1_read_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1232,7 @@ func (x *ListOutboxResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOutboxResponse.ProtoReflect.Descriptor instead.
 func (*ListOutboxResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{17}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListOutboxResponse) GetPosition() *Position {
@@ -1181,7 +1276,7 @@ type ChannelQuery struct {
 
 func (x *ChannelQuery) Reset() {
 	*x = ChannelQuery{}
-	mi := &file_cairn_v1_read_proto_msgTypes[18]
+	mi := &file_cairn_v1_read_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1288,7 @@ func (x *ChannelQuery) String() string {
 func (*ChannelQuery) ProtoMessage() {}
 
 func (x *ChannelQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[18]
+	mi := &file_cairn_v1_read_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1301,7 @@ func (x *ChannelQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelQuery.ProtoReflect.Descriptor instead.
 func (*ChannelQuery) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{18}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ChannelQuery) GetChain() uint64 {
@@ -1317,7 +1412,7 @@ type ChannelState struct {
 
 func (x *ChannelState) Reset() {
 	*x = ChannelState{}
-	mi := &file_cairn_v1_read_proto_msgTypes[19]
+	mi := &file_cairn_v1_read_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1424,7 @@ func (x *ChannelState) String() string {
 func (*ChannelState) ProtoMessage() {}
 
 func (x *ChannelState) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[19]
+	mi := &file_cairn_v1_read_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1437,7 @@ func (x *ChannelState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelState.ProtoReflect.Descriptor instead.
 func (*ChannelState) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{19}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ChannelState) GetError() *Error {
@@ -1495,7 +1590,7 @@ type GetPositionRequest struct {
 
 func (x *GetPositionRequest) Reset() {
 	*x = GetPositionRequest{}
-	mi := &file_cairn_v1_read_proto_msgTypes[20]
+	mi := &file_cairn_v1_read_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1602,7 @@ func (x *GetPositionRequest) String() string {
 func (*GetPositionRequest) ProtoMessage() {}
 
 func (x *GetPositionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[20]
+	mi := &file_cairn_v1_read_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1615,7 @@ func (x *GetPositionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionRequest.ProtoReflect.Descriptor instead.
 func (*GetPositionRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{20}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetPositionRequest) GetPartition() uint32 {
@@ -1548,7 +1643,7 @@ type GetPositionResponse struct {
 
 func (x *GetPositionResponse) Reset() {
 	*x = GetPositionResponse{}
-	mi := &file_cairn_v1_read_proto_msgTypes[21]
+	mi := &file_cairn_v1_read_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1655,7 @@ func (x *GetPositionResponse) String() string {
 func (*GetPositionResponse) ProtoMessage() {}
 
 func (x *GetPositionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[21]
+	mi := &file_cairn_v1_read_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1668,7 @@ func (x *GetPositionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPositionResponse.ProtoReflect.Descriptor instead.
 func (*GetPositionResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{21}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetPositionResponse) GetPosition() *Position {
@@ -1602,7 +1697,7 @@ type GetChannelsRequest struct {
 
 func (x *GetChannelsRequest) Reset() {
 	*x = GetChannelsRequest{}
-	mi := &file_cairn_v1_read_proto_msgTypes[22]
+	mi := &file_cairn_v1_read_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1709,7 @@ func (x *GetChannelsRequest) String() string {
 func (*GetChannelsRequest) ProtoMessage() {}
 
 func (x *GetChannelsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[22]
+	mi := &file_cairn_v1_read_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1722,7 @@ func (x *GetChannelsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChannelsRequest.ProtoReflect.Descriptor instead.
 func (*GetChannelsRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{22}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetChannelsRequest) GetPartition() uint32 {
@@ -1664,7 +1759,7 @@ type GetChannelsResponse struct {
 
 func (x *GetChannelsResponse) Reset() {
 	*x = GetChannelsResponse{}
-	mi := &file_cairn_v1_read_proto_msgTypes[23]
+	mi := &file_cairn_v1_read_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1676,7 +1771,7 @@ func (x *GetChannelsResponse) String() string {
 func (*GetChannelsResponse) ProtoMessage() {}
 
 func (x *GetChannelsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[23]
+	mi := &file_cairn_v1_read_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1689,7 +1784,7 @@ func (x *GetChannelsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChannelsResponse.ProtoReflect.Descriptor instead.
 func (*GetChannelsResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{23}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetChannelsResponse) GetPosition() *Position {
@@ -1723,7 +1818,7 @@ type CheckpointChainRequest struct {
 
 func (x *CheckpointChainRequest) Reset() {
 	*x = CheckpointChainRequest{}
-	mi := &file_cairn_v1_read_proto_msgTypes[24]
+	mi := &file_cairn_v1_read_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1735,7 +1830,7 @@ func (x *CheckpointChainRequest) String() string {
 func (*CheckpointChainRequest) ProtoMessage() {}
 
 func (x *CheckpointChainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[24]
+	mi := &file_cairn_v1_read_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1748,7 +1843,7 @@ func (x *CheckpointChainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointChainRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointChainRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{24}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CheckpointChainRequest) GetChain() uint64 {
@@ -1779,7 +1874,7 @@ type CheckpointChainResponse struct {
 
 func (x *CheckpointChainResponse) Reset() {
 	*x = CheckpointChainResponse{}
-	mi := &file_cairn_v1_read_proto_msgTypes[25]
+	mi := &file_cairn_v1_read_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +1886,7 @@ func (x *CheckpointChainResponse) String() string {
 func (*CheckpointChainResponse) ProtoMessage() {}
 
 func (x *CheckpointChainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[25]
+	mi := &file_cairn_v1_read_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +1899,7 @@ func (x *CheckpointChainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointChainResponse.ProtoReflect.Descriptor instead.
 func (*CheckpointChainResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{25}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CheckpointChainResponse) GetHeight() uint64 {
@@ -1859,7 +1954,7 @@ type CheckpointPartitionRequest struct {
 
 func (x *CheckpointPartitionRequest) Reset() {
 	*x = CheckpointPartitionRequest{}
-	mi := &file_cairn_v1_read_proto_msgTypes[26]
+	mi := &file_cairn_v1_read_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1871,7 +1966,7 @@ func (x *CheckpointPartitionRequest) String() string {
 func (*CheckpointPartitionRequest) ProtoMessage() {}
 
 func (x *CheckpointPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[26]
+	mi := &file_cairn_v1_read_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1884,7 +1979,7 @@ func (x *CheckpointPartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointPartitionRequest.ProtoReflect.Descriptor instead.
 func (*CheckpointPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{26}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CheckpointPartitionRequest) GetPartition() uint32 {
@@ -1911,7 +2006,7 @@ type CheckpointPartitionResponse struct {
 
 func (x *CheckpointPartitionResponse) Reset() {
 	*x = CheckpointPartitionResponse{}
-	mi := &file_cairn_v1_read_proto_msgTypes[27]
+	mi := &file_cairn_v1_read_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1923,7 +2018,7 @@ func (x *CheckpointPartitionResponse) String() string {
 func (*CheckpointPartitionResponse) ProtoMessage() {}
 
 func (x *CheckpointPartitionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cairn_v1_read_proto_msgTypes[27]
+	mi := &file_cairn_v1_read_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1936,7 +2031,7 @@ func (x *CheckpointPartitionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointPartitionResponse.ProtoReflect.Descriptor instead.
 func (*CheckpointPartitionResponse) Descriptor() ([]byte, []int) {
-	return file_cairn_v1_read_proto_rawDescGZIP(), []int{27}
+	return file_cairn_v1_read_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CheckpointPartitionResponse) GetBatchHeight() uint64 {
@@ -1991,18 +2086,26 @@ const file_cairn_v1_read_proto_rawDesc = "" +
 	"\x06chains\x18\x02 \x03(\v2\x15.cairn.v1.ProvenChainR\x06chains\"`\n" +
 	"\vProvenChain\x12%\n" +
 	"\x05chain\x18\x01 \x01(\v2\x0f.cairn.v1.ChainR\x05chain\x12*\n" +
-	"\x05proof\x18\x02 \x01(\v2\x14.cairn.v1.ChainProofR\x05proof\"\x99\x01\n" +
+	"\x05proof\x18\x02 \x01(\v2\x14.cairn.v1.ChainProofR\x05proof\"\xb7\x01\n" +
 	"\x11ListChainsRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x1f\n" +
 	"\vstart_chain\x18\x02 \x01(\x04R\n" +
 	"startChain\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12/\n" +
-	"\aoptions\x18\x04 \x01(\v2\x15.cairn.v1.ReadOptionsR\aoptions\"\xa0\x01\n" +
+	"\aoptions\x18\x04 \x01(\v2\x15.cairn.v1.ReadOptionsR\aoptions\x12\x1c\n" +
+	"\tsummarize\x18\x05 \x01(\bR\tsummarize\"\xa4\x01\n" +
+	"\x0eChainSummaries\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x1a\n" +
+	"\bbalances\x18\x02 \x03(\x04R\bbalances\x12\x18\n" +
+	"\aheights\x18\x03 \x03(\x04R\aheights\x12'\n" +
+	"\x0foutbox_messages\x18\x04 \x03(\x04R\x0eoutboxMessages\x12!\n" +
+	"\fstate_hashes\x18\x05 \x01(\fR\vstateHashes\"\xd8\x01\n" +
 	"\x12ListChainsResponse\x12.\n" +
 	"\bposition\x18\x01 \x01(\v2\x12.cairn.v1.PositionR\bposition\x12'\n" +
 	"\x06chains\x18\x02 \x03(\v2\x0f.cairn.v1.ChainR\x06chains\x12\"\n" +
 	"\n" +
-	"next_chain\x18\x03 \x01(\x04H\x00R\tnextChain\x88\x01\x01B\r\n" +
+	"next_chain\x18\x03 \x01(\x04H\x00R\tnextChain\x88\x01\x01\x126\n" +
+	"\tsummaries\x18\x04 \x01(\v2\x18.cairn.v1.ChainSummariesR\tsummariesB\r\n" +
 	"\v_next_chain\"0\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
@@ -2112,7 +2215,7 @@ func file_cairn_v1_read_proto_rawDescGZIP() []byte {
 	return file_cairn_v1_read_proto_rawDescData
 }
 
-var file_cairn_v1_read_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_cairn_v1_read_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_cairn_v1_read_proto_goTypes = []any{
 	(*GetBalancesRequest)(nil),          // 0: cairn.v1.GetBalancesRequest
 	(*GetBalancesResponse)(nil),         // 1: cairn.v1.GetBalancesResponse
@@ -2124,75 +2227,77 @@ var file_cairn_v1_read_proto_goTypes = []any{
 	(*GetChainsResponse)(nil),           // 7: cairn.v1.GetChainsResponse
 	(*ProvenChain)(nil),                 // 8: cairn.v1.ProvenChain
 	(*ListChainsRequest)(nil),           // 9: cairn.v1.ListChainsRequest
-	(*ListChainsResponse)(nil),          // 10: cairn.v1.ListChainsResponse
-	(*Record)(nil),                      // 11: cairn.v1.Record
-	(*GetRecordRequest)(nil),            // 12: cairn.v1.GetRecordRequest
-	(*GetRecordResponse)(nil),           // 13: cairn.v1.GetRecordResponse
-	(*ListRecordsRequest)(nil),          // 14: cairn.v1.ListRecordsRequest
-	(*ListRecordsResponse)(nil),         // 15: cairn.v1.ListRecordsResponse
-	(*ListOutboxRequest)(nil),           // 16: cairn.v1.ListOutboxRequest
-	(*ListOutboxResponse)(nil),          // 17: cairn.v1.ListOutboxResponse
-	(*ChannelQuery)(nil),                // 18: cairn.v1.ChannelQuery
-	(*ChannelState)(nil),                // 19: cairn.v1.ChannelState
-	(*GetPositionRequest)(nil),          // 20: cairn.v1.GetPositionRequest
-	(*GetPositionResponse)(nil),         // 21: cairn.v1.GetPositionResponse
-	(*GetChannelsRequest)(nil),          // 22: cairn.v1.GetChannelsRequest
-	(*GetChannelsResponse)(nil),         // 23: cairn.v1.GetChannelsResponse
-	(*CheckpointChainRequest)(nil),      // 24: cairn.v1.CheckpointChainRequest
-	(*CheckpointChainResponse)(nil),     // 25: cairn.v1.CheckpointChainResponse
-	(*CheckpointPartitionRequest)(nil),  // 26: cairn.v1.CheckpointPartitionRequest
-	(*CheckpointPartitionResponse)(nil), // 27: cairn.v1.CheckpointPartitionResponse
-	(*ReadOptions)(nil),                 // 28: cairn.v1.ReadOptions
-	(*Position)(nil),                    // 29: cairn.v1.Position
-	(*Error)(nil),                       // 30: cairn.v1.Error
-	(ChainStatus)(0),                    // 31: cairn.v1.ChainStatus
-	(*Chain)(nil),                       // 32: cairn.v1.Chain
-	(*OutboxEntry)(nil),                 // 33: cairn.v1.OutboxEntry
-	(ChainKind)(0),                      // 34: cairn.v1.ChainKind
-	(Routing)(0),                        // 35: cairn.v1.Routing
+	(*ChainSummaries)(nil),              // 10: cairn.v1.ChainSummaries
+	(*ListChainsResponse)(nil),          // 11: cairn.v1.ListChainsResponse
+	(*Record)(nil),                      // 12: cairn.v1.Record
+	(*GetRecordRequest)(nil),            // 13: cairn.v1.GetRecordRequest
+	(*GetRecordResponse)(nil),           // 14: cairn.v1.GetRecordResponse
+	(*ListRecordsRequest)(nil),          // 15: cairn.v1.ListRecordsRequest
+	(*ListRecordsResponse)(nil),         // 16: cairn.v1.ListRecordsResponse
+	(*ListOutboxRequest)(nil),           // 17: cairn.v1.ListOutboxRequest
+	(*ListOutboxResponse)(nil),          // 18: cairn.v1.ListOutboxResponse
+	(*ChannelQuery)(nil),                // 19: cairn.v1.ChannelQuery
+	(*ChannelState)(nil),                // 20: cairn.v1.ChannelState
+	(*GetPositionRequest)(nil),          // 21: cairn.v1.GetPositionRequest
+	(*GetPositionResponse)(nil),         // 22: cairn.v1.GetPositionResponse
+	(*GetChannelsRequest)(nil),          // 23: cairn.v1.GetChannelsRequest
+	(*GetChannelsResponse)(nil),         // 24: cairn.v1.GetChannelsResponse
+	(*CheckpointChainRequest)(nil),      // 25: cairn.v1.CheckpointChainRequest
+	(*CheckpointChainResponse)(nil),     // 26: cairn.v1.CheckpointChainResponse
+	(*CheckpointPartitionRequest)(nil),  // 27: cairn.v1.CheckpointPartitionRequest
+	(*CheckpointPartitionResponse)(nil), // 28: cairn.v1.CheckpointPartitionResponse
+	(*ReadOptions)(nil),                 // 29: cairn.v1.ReadOptions
+	(*Position)(nil),                    // 30: cairn.v1.Position
+	(*Error)(nil),                       // 31: cairn.v1.Error
+	(ChainStatus)(0),                    // 32: cairn.v1.ChainStatus
+	(*Chain)(nil),                       // 33: cairn.v1.Chain
+	(*OutboxEntry)(nil),                 // 34: cairn.v1.OutboxEntry
+	(ChainKind)(0),                      // 35: cairn.v1.ChainKind
+	(Routing)(0),                        // 36: cairn.v1.Routing
 }
 var file_cairn_v1_read_proto_depIdxs = []int32{
-	28, // 0: cairn.v1.GetBalancesRequest.options:type_name -> cairn.v1.ReadOptions
-	29, // 1: cairn.v1.GetBalancesResponse.position:type_name -> cairn.v1.Position
+	29, // 0: cairn.v1.GetBalancesRequest.options:type_name -> cairn.v1.ReadOptions
+	30, // 1: cairn.v1.GetBalancesResponse.position:type_name -> cairn.v1.Position
 	2,  // 2: cairn.v1.GetBalancesResponse.balances:type_name -> cairn.v1.Balance
-	30, // 3: cairn.v1.Balance.error:type_name -> cairn.v1.Error
-	31, // 4: cairn.v1.Balance.status:type_name -> cairn.v1.ChainStatus
-	28, // 5: cairn.v1.GetChainRequest.options:type_name -> cairn.v1.ReadOptions
-	29, // 6: cairn.v1.GetChainResponse.position:type_name -> cairn.v1.Position
-	32, // 7: cairn.v1.GetChainResponse.chain:type_name -> cairn.v1.Chain
+	31, // 3: cairn.v1.Balance.error:type_name -> cairn.v1.Error
+	32, // 4: cairn.v1.Balance.status:type_name -> cairn.v1.ChainStatus
+	29, // 5: cairn.v1.GetChainRequest.options:type_name -> cairn.v1.ReadOptions
+	30, // 6: cairn.v1.GetChainResponse.position:type_name -> cairn.v1.Position
+	33, // 7: cairn.v1.GetChainResponse.chain:type_name -> cairn.v1.Chain
 	5,  // 8: cairn.v1.GetChainResponse.proof:type_name -> cairn.v1.ChainProof
-	28, // 9: cairn.v1.GetChainsRequest.options:type_name -> cairn.v1.ReadOptions
-	29, // 10: cairn.v1.GetChainsResponse.position:type_name -> cairn.v1.Position
+	29, // 9: cairn.v1.GetChainsRequest.options:type_name -> cairn.v1.ReadOptions
+	30, // 10: cairn.v1.GetChainsResponse.position:type_name -> cairn.v1.Position
 	8,  // 11: cairn.v1.GetChainsResponse.chains:type_name -> cairn.v1.ProvenChain
-	32, // 12: cairn.v1.ProvenChain.chain:type_name -> cairn.v1.Chain
+	33, // 12: cairn.v1.ProvenChain.chain:type_name -> cairn.v1.Chain
 	5,  // 13: cairn.v1.ProvenChain.proof:type_name -> cairn.v1.ChainProof
-	28, // 14: cairn.v1.ListChainsRequest.options:type_name -> cairn.v1.ReadOptions
-	29, // 15: cairn.v1.ListChainsResponse.position:type_name -> cairn.v1.Position
-	32, // 16: cairn.v1.ListChainsResponse.chains:type_name -> cairn.v1.Chain
-	28, // 17: cairn.v1.GetRecordRequest.options:type_name -> cairn.v1.ReadOptions
-	29, // 18: cairn.v1.GetRecordResponse.position:type_name -> cairn.v1.Position
-	28, // 19: cairn.v1.ListRecordsRequest.options:type_name -> cairn.v1.ReadOptions
-	29, // 20: cairn.v1.ListRecordsResponse.position:type_name -> cairn.v1.Position
-	11, // 21: cairn.v1.ListRecordsResponse.records:type_name -> cairn.v1.Record
-	28, // 22: cairn.v1.ListOutboxRequest.options:type_name -> cairn.v1.ReadOptions
-	29, // 23: cairn.v1.ListOutboxResponse.position:type_name -> cairn.v1.Position
-	33, // 24: cairn.v1.ListOutboxResponse.entries:type_name -> cairn.v1.OutboxEntry
-	30, // 25: cairn.v1.ChannelState.error:type_name -> cairn.v1.Error
-	34, // 26: cairn.v1.ChannelState.kind:type_name -> cairn.v1.ChainKind
-	33, // 27: cairn.v1.ChannelState.oldest_parked:type_name -> cairn.v1.OutboxEntry
-	28, // 28: cairn.v1.GetPositionRequest.options:type_name -> cairn.v1.ReadOptions
-	29, // 29: cairn.v1.GetPositionResponse.position:type_name -> cairn.v1.Position
-	18, // 30: cairn.v1.GetChannelsRequest.queries:type_name -> cairn.v1.ChannelQuery
-	28, // 31: cairn.v1.GetChannelsRequest.options:type_name -> cairn.v1.ReadOptions
-	29, // 32: cairn.v1.GetChannelsResponse.position:type_name -> cairn.v1.Position
-	19, // 33: cairn.v1.GetChannelsResponse.states:type_name -> cairn.v1.ChannelState
-	35, // 34: cairn.v1.CheckpointChainRequest.routing:type_name -> cairn.v1.Routing
-	35, // 35: cairn.v1.CheckpointPartitionRequest.routing:type_name -> cairn.v1.Routing
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	29, // 14: cairn.v1.ListChainsRequest.options:type_name -> cairn.v1.ReadOptions
+	30, // 15: cairn.v1.ListChainsResponse.position:type_name -> cairn.v1.Position
+	33, // 16: cairn.v1.ListChainsResponse.chains:type_name -> cairn.v1.Chain
+	10, // 17: cairn.v1.ListChainsResponse.summaries:type_name -> cairn.v1.ChainSummaries
+	29, // 18: cairn.v1.GetRecordRequest.options:type_name -> cairn.v1.ReadOptions
+	30, // 19: cairn.v1.GetRecordResponse.position:type_name -> cairn.v1.Position
+	29, // 20: cairn.v1.ListRecordsRequest.options:type_name -> cairn.v1.ReadOptions
+	30, // 21: cairn.v1.ListRecordsResponse.position:type_name -> cairn.v1.Position
+	12, // 22: cairn.v1.ListRecordsResponse.records:type_name -> cairn.v1.Record
+	29, // 23: cairn.v1.ListOutboxRequest.options:type_name -> cairn.v1.ReadOptions
+	30, // 24: cairn.v1.ListOutboxResponse.position:type_name -> cairn.v1.Position
+	34, // 25: cairn.v1.ListOutboxResponse.entries:type_name -> cairn.v1.OutboxEntry
+	31, // 26: cairn.v1.ChannelState.error:type_name -> cairn.v1.Error
+	35, // 27: cairn.v1.ChannelState.kind:type_name -> cairn.v1.ChainKind
+	34, // 28: cairn.v1.ChannelState.oldest_parked:type_name -> cairn.v1.OutboxEntry
+	29, // 29: cairn.v1.GetPositionRequest.options:type_name -> cairn.v1.ReadOptions
+	30, // 30: cairn.v1.GetPositionResponse.position:type_name -> cairn.v1.Position
+	19, // 31: cairn.v1.GetChannelsRequest.queries:type_name -> cairn.v1.ChannelQuery
+	29, // 32: cairn.v1.GetChannelsRequest.options:type_name -> cairn.v1.ReadOptions
+	30, // 33: cairn.v1.GetChannelsResponse.position:type_name -> cairn.v1.Position
+	20, // 34: cairn.v1.GetChannelsResponse.states:type_name -> cairn.v1.ChannelState
+	36, // 35: cairn.v1.CheckpointChainRequest.routing:type_name -> cairn.v1.Routing
+	36, // 36: cairn.v1.CheckpointPartitionRequest.routing:type_name -> cairn.v1.Routing
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_read_proto_init() }
@@ -2202,15 +2307,15 @@ func file_cairn_v1_read_proto_init() {
 	}
 	file_cairn_v1_common_proto_init()
 	file_cairn_v1_ledger_proto_init()
-	file_cairn_v1_read_proto_msgTypes[10].OneofWrappers = []any{}
-	file_cairn_v1_read_proto_msgTypes[18].OneofWrappers = []any{}
+	file_cairn_v1_read_proto_msgTypes[11].OneofWrappers = []any{}
+	file_cairn_v1_read_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_read_proto_rawDesc), len(file_cairn_v1_read_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
