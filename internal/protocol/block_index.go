@@ -70,6 +70,24 @@ func (x *BlockIndex) IterateChains(yield func(ChainID) bool) {
 	}
 }
 
+// BlockLink leads from a chain's first block in a batch to its previous block.
+type BlockLink struct {
+	// Timestamp is that of the batch with the later block.
+	Timestamp     Timestamp
+	PreviousBatch BatchHeight
+	// Previous has at least the first 8 bytes of the hash.
+	Previous Hash
+}
+
+// FindLink reports false if chain id has no block in the batch.
+func (x *BlockIndex) FindLink(id ChainID) (_ BlockLink, found bool) {
+	proofs := x.ProveChainBlocks(id)
+	if len(proofs) == 0 {
+		return BlockLink{}, false
+	}
+	return BlockLink{x.certificate.Header.Timestamp, proofs[0].Block.PreviousBatch, proofs[0].Block.Previous}, true
+}
+
 // ProveChainBlocks is CertifiedBatch.ProveChainBlocks in logarithmic time. The results do not alias the encoding.
 func (x *BlockIndex) ProveChainBlocks(id ChainID) (proofs []*BlockProof) {
 	first, _ := slices.BinarySearchFunc(x.blocks, id, func(block indexedBlock, id ChainID) int { return cmp.Compare(block.chain, id) })

@@ -12,7 +12,6 @@ import (
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/protocol/formats"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
@@ -20,6 +19,8 @@ import (
 const (
 	// maxUpdateBytes ends a response of WatchChains.
 	maxUpdateBytes = 128 << 10
+	// typicalProofBytes has room for a block with a few payments, its path, and the certificate of a small committee.
+	typicalProofBytes = 2 << 10
 	// minUnsentBytes is how much a stream builds before it writes, which ends its turn with the read slot. Each chain
 	// adds a quarter of the itemBytes that the request has reserved for it.
 	minUnsentBytes = historyStreamBytes / 2
@@ -200,12 +201,12 @@ func (w *chainWatch) findBatches(ctx context.Context, walks []*chainWalk) (heigh
 			}
 			heights = append(heights, walk.height)
 		}
-		blocks := batch.index.ProveChainBlocks(walk.id)
-		if len(blocks) == 0 {
+		link, found := batch.index.FindLink(walk.id)
+		if !found {
 			return nil, fmt.Errorf("batch %d of partition %d lacks the linked block of chain %d", walk.height, w.partition.id, walk.id)
 		}
-		walk.height, walk.hash = blocks[0].Block.PreviousBatch, blocks[0].Block.Previous
-		if *walk.cursor.height == 0 && int64(blocks[0].Certificate.Header.Timestamp) < w.fromMs {
+		walk.height, walk.hash = link.PreviousBatch, link.Previous
+		if *walk.cursor.height == 0 && int64(link.Timestamp) < w.fromMs {
 			walk.height = 0 // This block proves that the earlier ones precede fromMs too.
 		}
 		heap.Fix(&pending, 0)
@@ -322,7 +323,7 @@ func (w *chainWatch) describeBlocks(batch *cachedBatch, blocks []*protocol.Block
 			update.Blocks = append(update.Blocks, apiconv.DescribeBlock(block.Block, hash))
 		}
 		if includesCanonical(w.encoding) {
-			update.Proofs = append(update.Proofs, codec.Encode(block))
+			update.Proofs = append(update.Proofs, block.AppendTo(make([]byte, 0, typicalProofBytes)))
 		}
 	}
 	update.ResumeToken = w.cursors[id].scope.FormatToken(apiconv.NewCursor(update.BatchHeight, hash.String()))

@@ -80,6 +80,7 @@ func (t ListTree) ProveRange(start, end int) RangeProof {
 		panic(fmt.Sprintf("merkle: range [%d, %d) is invalid for %d leaves", start, end, leafCount))
 	}
 	proof := RangeProof{LeafCount: uint64(leafCount), Start: uint64(start)}
+	proof.Siblings = slices.Grow(proof.Siblings, (len(t.levels)-1)*(listArity-1))
 	for _, level := range t.levels {
 		proof.Siblings = append(proof.Siblings, level[start-start%listArity:start]...)
 		proof.Siblings = append(proof.Siblings, level[end:min(countParents(end)*listArity, len(level))]...)
