@@ -12,6 +12,8 @@ type StreamReader interface {
 	ListOutbox(chain, recipient protocol.ChainID, sequence protocol.Sequence, limit int) ([]protocol.OutboxEntry, error)
 	// CheckCongestion returns an error that wraps ErrBackpressure if the next batch must not have a transfer of payer with leg.
 	CheckCongestion(payer protocol.ChainID, leg protocol.Leg) error
+	// IsKeyInUse is that of the KeyedSender of the operation's chain.
+	IsKeyInUse(operation *protocol.Operation) bool
 	// DescribeInbox reads no page. It cannot fail, and includes the chains that are not running.
 	DescribeInbox() InboxStatus
 }

@@ -63,10 +63,13 @@ func (n *testNetwork) requireReceipt(arguments, expected string) {
 
 func TestHoldAndIdempotencyCommands(t *testing.T) {
 	n := startNetwork(t, useAccountRules)
-	const create = "hold create --from 1 --to 2 --amount 60000 --expires 1h --reference order-1"
+	const create = "hold create --from 1 --to 2 --amount 60000 --expires 7d --reference order-1"
 	hold := n.requireID(create+" --idempotency-key order-1", sentReport)
 	n.requireReport(create+" --idempotency-key order-1", 0, `{"repeated": true, "id": "`+hold+`"}`)
 	n.requireReport(create+" --idempotency-key order-1 --id "+hold, 0, `{"id": "`+hold+`"}`)
+	n.requireReport("pay --from 1 --to 999999 --amount 1 --idempotency-key order-1", 1, `{"decline_reason": "key_conflict", "first_id": "`+hold+`"}`)
+	n.requireFailure("hold create --from 1 --to 2 --amount 1 --expires 15", "expected a number and a unit")
+	n.requireFailure("payment find --chain 1 --reference order-1 --from 2020-01-01 --to 2019-01-01", "--to 2019-01-01 is before --from")
 	n.requireReport("chain show 1", 0, `{"balance": "100000", "held": "60000", "available": "40000", "status": "active"}`)
 	require.Len(t, n.requireReport("hold list 1", 0, `{"held": "60000"}`)["holds"], 1)
 	n.requireReport(create, 1, `{"decline_reason": "insufficient_funds"}`)

@@ -29,6 +29,11 @@ func (r *reader) ReadMessageState(query engine.MessageQuery) (load func() (engin
 	}, nil
 }
 
+// IsKeyInUse implements engine.StreamReader.
+func (r *reader) IsKeyInUse(operation *protocol.Operation) bool {
+	return r.state.partition.Keys().IsKeyInUse(operation, r.state.certificate.Header.Timestamp)
+}
+
 // ListOutbox implements engine.StreamReader.
 func (r *reader) ListOutbox(chain, recipient protocol.ChainID, sequence protocol.Sequence, limit int) ([]protocol.OutboxEntry, error) {
 	if err := r.state.checkRunning(chain); err != nil {

@@ -132,11 +132,15 @@ func (s *Server) runAdmissionChecks(ctx context.Context, p *partition, checks []
 }
 
 // refuseNewOperations fails the refused submissions that could still execute. It
-// returns the others, whose outcome or expiry the replica must report instead.
+// returns the others, whose outcome, expiry or first operation the replica must report instead.
 func (s *Server) refuseNewOperations(ctx context.Context, p *partition, refusals map[*submission]*cairnv1.Error) (decided []*submission) {
 	isNew, _, err := readState(ctx, p, nil, func(view *replica.View) (map[*submission]bool, error) {
 		isNew := map[*submission]bool{}
+		streams, hasStreams := view.ChainReader.(engine.StreamReader)
 		for entry := range refusals {
+			if hasStreams && streams.IsKeyInUse(entry.operation) {
+				continue
+			}
 			if sender, err := view.ReadChain(entry.operation.Chain); err == nil {
 				_, executed, err := sender.FindOutcome(entry.operation.ID)
 				age := view.Certificate().Header.Timestamp.Sub(entry.operation.ID.Timestamp())

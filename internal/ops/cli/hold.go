@@ -31,12 +31,12 @@ func newHoldCreateCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 	}
 	payment := addPaymentFlags(command)
-	lifetime := command.Flags().Duration("expires", 0, "time within which the hold can be captured, such as 15m or 168h")
+	lifetime := addDurationFlag(command, "expires", 0, "time within which the hold can be captured, such as 15m or 7d")
 	resolverText := command.Flags().String("resolver", "", "the public `key` that may capture or void the hold (default: the recipient's owner key)")
 	requireFlags(command, "expires")
 	return withConnection(command, operationTimeout, func(ctx context.Context, network *connection, _ []string) error {
 		if *lifetime < time.Millisecond || *lifetime > protocol.MaxHoldLifetime {
-			return fmt.Errorf("--expires is %s, expected 1ms to %s", *lifetime, protocol.MaxHoldLifetime)
+			return fmt.Errorf("--expires is %s, expected 1ms to %dd", *lifetime, protocol.MaxHoldLifetime/(24*time.Hour))
 		}
 		leg := payment.buildLeg()
 		resolver, err := network.chooseResolver(ctx, *resolverText, leg.Recipient)

@@ -51,7 +51,7 @@ func (f *paymentFlags) buildLeg() client.Leg {
 func addIdempotencyFlags(command *cobra.Command) func(*client.Operation) error {
 	flags := command.Flags()
 	key := flags.String("idempotency-key", "", "`text`, such as an order ID, under which a repeat has no effect and prints the first ID")
-	lifetime := flags.Duration("idempotency-lifetime", client.MaxIdempotencyLifetime, "time for which the idempotency key stays in use")
+	lifetime := addDurationFlag(command, "idempotency-lifetime", client.MaxIdempotencyLifetime, "time for which the idempotency key stays in use")
 	return func(operation *client.Operation) error {
 		if flags.Changed("idempotency-key") {
 			operation.Idempotency = &client.Idempotency{Key: []byte(*key), Lifetime: lifetime.Truncate(time.Millisecond)}

@@ -90,6 +90,8 @@ func addStatementFlags(command *cobra.Command, eventsUsage string) func() (clien
 		to, toErr := parseTime("--to", *toText, 24*time.Hour)
 		if from.After(time.Now()) {
 			fromErr = fmt.Errorf("--from %s is in the future", *fromText)
+		} else if !to.IsZero() && to.Before(from) {
+			toErr = fmt.Errorf("--to %s is before --from %s", *toText, *fromText)
 		}
 		return client.StatementOptions{From: from, To: to, IncludeEvents: *includesEvents}, errors.Join(fromErr, toErr)
 	}
