@@ -21,5 +21,23 @@
 // against certificates of the committee, which it follows from its trust root. What
 // has no proof, such as a refusal or that a state is the latest, needs the signatures of f+1 members.
 //
+// # Failover
+//
+// A partition's operations go to the first of up to 12 random nodes to answer, and so usually to one in the client's region. The client leaves:
+//
+//   - a dead, restoring or stopped node at once, a paused one after about 0.2 s (0.5 s if no other is ahead), and one that certifies nothing after 0.9 s;
+//   - a node that reports a lag above 0.5 s, or whose results have taken over 0.5 s for 2 s;
+//   - a node whose result takes three times the usual time, but 0.5 to 1.5 s;
+//   - while results take over 100 ms, a node that reaches a batch 75 ms, or half of the usual time, later than a second one.
+//
+// It leaves a slow node at most once a second, and up to every 16 s while the next are slow too. It then repeats at most 4,096
+// submissions at once. A read is repeated on a second node after 0.25 s, and runs discovery if it fails or takes a second.
+//
+// # Old results
+//
+// After OUTCOME_UNKNOWN the client looks the operation up in history. If a credit's blocks stay unavailable for a second, it asks f+1
+// validators, and once all nodes have pruned a batch, it does so for groups of about 500 results. Such a result, like a statement, names
+// no batch. So before its next read of that partition, the client asks a quorum for their heights, and requires the following batch.
+//
 // The package may import apiconv, nodepool and everything below them.
 package client
