@@ -81,6 +81,8 @@ type TipProvider interface {
 	// RejectOldHeaders makes the node use and accept no header of source with a timestamp below before,
 	// apart from the one with tipHash. It replaces the previous call for source.
 	RejectOldHeaders(source protocol.PartitionID, before protocol.Timestamp, tipHash protocol.Hash)
+	// MayExceedTip reports whether body has a message or an ack of source from beyond tip, or concerns a committee change.
+	MayExceedTip(body Body, source protocol.PartitionID, tip *recovery.Tip) bool
 }
 
 // CheckpointRequester is a StreamProvider that can need new checkpoints: in versions 1 to 3 to prove the messages of

@@ -49,14 +49,14 @@ type reportSummary struct {
 }
 
 // newRecoveryMonitor returns a monitor that needs attachMachine. listCertificates is statementState.listCertificates.
-func newRecoveryMonitor(config *Config, listCertificates func() []*protocol.Certificate) *recoveryMonitor {
+func newRecoveryMonitor(config *Config, candidates *candidateSet, listCertificates func() []*protocol.Certificate) *recoveryMonitor {
 	m := &recoveryMonitor{
 		config:     config,
 		statements: statementState{verifier: config.Verifier, listCertificates: listCertificates},
 		answers:    map[protocol.PublicKey]*stateAnswer{},
 	}
 	reports := make([]receivedSiblingReport, config.Verifier.Network().PartitionCount)
-	m.tips = tipExchange{config: config, siblings: make([]siblingTip, len(reports))}
+	m.tips = tipExchange{config: config, candidates: candidates, siblings: make([]siblingTip, len(reports))}
 	m.siblings = siblingSet{config: config, statements: &m.statements, tips: &m.tips, reports: reports, startTime: config.Loop.Now()}
 	return m
 }

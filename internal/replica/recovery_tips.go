@@ -14,6 +14,8 @@ const maxTipLag = 2
 type tipExchange struct {
 	config  *Config
 	machine *consensus.Machine
+	// candidates holds the undecided batches.
+	candidates *candidateSet
 	// provider is nil unless the replica delivers streams of version 4.
 	provider engine.TipProvider
 	// siblings is indexed by partition.
@@ -28,8 +30,6 @@ type siblingTip struct {
 	// notBefore and headerHash are the arguments of engine.TipProvider.RejectOldHeaders.
 	notBefore  protocol.Timestamp
 	headerHash protocol.Hash
-	// lockedHeight is that of the replica's lock when tip became final. That batch may use a lost one.
-	lockedHeight protocol.BatchHeight
 }
 
 // isRequired returns recovery.Evidence.ChecksCut.
@@ -66,15 +66,12 @@ func (e *tipExchange) storeTip(report *siblingReport) {
 		return
 	}
 	// Every lost batch is older than the cold start, and so than each batch after it.
-	knownTime := protocol.NewTimestamp(e.config.Loop.Now())
-	if !tip.IsFinal {
-		knownTime = min(knownTime, tip.Timestamp)
-	} else if previous == nil || !previous.IsFinal || previous.HeaderHash != tip.HeaderHash {
-		if lock, _ := e.machine.FindLockedBatch(); lock != nil {
-			sibling.lockedHeight = lock.Header.Height
-		}
+	skew, now := e.config.Verifier.Network().MaxClockSkew, protocol.NewTimestamp(e.config.Loop.Now())
+	if tip.IsFinal {
+		sibling.notBefore = max(sibling.notBefore, now.Add(-skew), report.startTime)
+	} else {
+		sibling.notBefore = max(sibling.notBefore, min(now, tip.Timestamp).Add(-skew))
 	}
-	sibling.notBefore = max(sibling.notBefore, knownTime.Add(-e.config.Verifier.Network().MaxClockSkew))
 	sibling.tip, sibling.headerHash = tip, tip.HeaderHash
 	e.rejectOldHeaders()
 }
@@ -105,8 +102,21 @@ func (e *tipExchange) buildOwnTip() *recovery.Tip {
 // findConfirmedHash returns siblingReport.confirmedHash for the sibling of partition. own is the tip of that report.
 func (e *tipExchange) findConfirmedHash(partition protocol.PartitionID, own *recovery.Tip) protocol.Hash {
 	sibling := &e.siblings[partition]
-	if own == nil || sibling.tip == nil || !sibling.tip.IsFinal || own.Height < sibling.lockedHeight {
+	if own == nil || sibling.tip == nil || !sibling.tip.IsFinal {
 		return protocol.Hash{}
+	}
+	// The replica's votes may still certify a batch that it has accepted before it rejected the old headers.
+	var lockedHash protocol.Hash
+	if lock, _ := e.machine.FindLockedBatch(); lock != nil {
+		if lockedHash = lock.Header.ComputeHash(); e.candidates.byHash[lockedHash] == nil {
+			return protocol.Hash{}
+		}
+	}
+	for hash, executed := range e.candidates.byHash {
+		isAbandonedProposal := executed.selection != nil && hash != lockedHash && !e.machine.IsRoundProposal(hash)
+		if !isAbandonedProposal && e.provider.MayExceedTip(executed.execution.Body(), partition, sibling.tip) {
+			return protocol.Hash{}
+		}
 	}
 	return sibling.headerHash
 }

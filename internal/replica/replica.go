@@ -92,7 +92,7 @@ func New(config Config) (*Replica, error) {
 	r.drain.config = &r.config
 	r.startup.storeLoop.Loop = config.Loop
 	r.policy = r.newPolicy()
-	r.recovery = newRecoveryMonitor(&r.config, func() []*protocol.Certificate {
+	r.recovery = newRecoveryMonitor(&r.config, &r.candidates, func() []*protocol.Certificate {
 		return []*protocol.Certificate{r.machine.HighestCertificate(), r.follower.machineTip, r.log.Tip(), r.startup.pivot}
 	})
 	r.signatures = signatureStage{loop: gate, verifier: config.Verifier, onJobDone: func() { r.runTask(func() {}) }}

@@ -166,7 +166,10 @@ func TestResumeKeepsTheBatchesThatOnlyAStoreHolds(t *testing.T) {
 	// Each statement reaches only one partition.
 	for _, node := range n.ListValidatorNodes(0) {
 		n.submitStatement("resume", n.proposeStatement("resume", ""), "", node)
-		n.waitUntilResumedAlone([]localnet.Node{node})
+		// The next proposal names this partition again until a quorum of it has resumed.
+		n.waitUntilResumedAlone(slices.DeleteFunc(n.ListValidatorNodes(), func(other localnet.Node) bool {
+			return !slices.Equal(n.loadFiles(other).Partitions, n.loadFiles(node).Partitions)
+		}))
 	}
 	require.NoError(t, n.Start(n.NewContext(), lost))
 	n.WaitUntilReady(n.ListNodes())

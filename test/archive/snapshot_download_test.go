@@ -11,6 +11,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
 	"github.com/corvane-pay/cairn/internal/node/config"
 	"github.com/corvane-pay/cairn/internal/ops/audit"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 	"github.com/corvane-pay/cairn/test/s3server"
 )
 
@@ -30,6 +31,11 @@ func TestEmptyArchiveRetriesASnapshotDownloadThatBreaksMidway(t *testing.T) {
 			}
 		}
 		return true
+	})
+	// A snapshot is usable only with its batch, which can reach the store later.
+	logs := n.getLogs(n.ListValidatorNodes()[0])
+	n.waitUntilLogs(n.ListArchiveNodes(), func(partition int, log *cairnv1.LogStatus) bool {
+		return log.GetStoredBatchHeight() >= logs[partition].LastBatchHeight
 	})
 	archive := n.ListArchiveNodes(0)
 	require.NoError(t, n.Kill(n.NewContext(), n.ListArchiveNodes()))

@@ -32,6 +32,7 @@ type channelKey struct{ sender, recipient protocol.ChainID }
 // auditHistory checks the whole run once every outbox is empty.
 func (c *checker) auditHistory(final *finalState) {
 	h := c.newHistory()
+	h.streams.allowsReplacedAcks = c.allowsReplacedAcks
 	var err error
 	for partition := range protocol.PartitionID(c.simulation.network.PartitionCount) {
 		err = errors.Join(err, c.collectPartition(h, partition))

@@ -41,6 +41,8 @@ type checker struct {
 
 	// statement, unless it is nil, has removed batches from the history.
 	statement *protocol.ResumeStatement
+	// allowsReplacedAcks accepts an ack from a lost batch. Its messages must still be consumed exactly once.
+	allowsReplacedAcks bool
 
 	readHeights map[readKey]protocol.BlockHeight
 	reads       []chainRead

@@ -2,9 +2,8 @@ package sim
 
 import (
 	"errors"
-	"io"
 	"maps"
-	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,48 +11,94 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 )
 
-// runLateProof stalls partition 1 while it receives the messages of partition 0, which then returns to images from before them.
-// The cut is consistent, so the network must resume unattended, and partition 1 must not consume what it has received.
-// With isLocked it has locked a batch. Partition 0 must wait for that, and then for governance if it has any of those messages.
-func runLateProof(seed uint64, isLocked bool, trace io.Writer) (needsGovernance bool, _ error) {
-	const source, destination protocol.PartitionID = 0, 1
+const lateSource, lateDestination protocol.PartitionID = 0, 1
+
+// stallStage is how far the next batch of lateDestination gets.
+type stallStage int
+
+const (
+	stallProposals stallStage = iota
+	stallPrepareVotes
+	stallCommitVotes
+)
+
+// lateProof stalls lateDestination while it receives the messages of lateSource, which then returns to images from before them.
+type lateProof struct {
+	stage stallStage
+	// downtime separates the restart from the arrival of the last message that precedes the rollback.
+	downtime time.Duration
+	// sourceClockLead is the lead of the source's clocks until the rollback.
+	sourceClockLead time.Duration
+	// hasArchive adds an archive that receives none of the lost batches.
+	hasArchive bool
+}
+
+// lateProofRun is a simulation just after the restart of lateSource.
+type lateProofRun struct {
+	*simulation
+	isStalled       [2]bool
+	keptAnswerCount int
+	// kept names the last batch of each partition that the rollback has left.
+	kept []protocol.KnownBatch
+	// voters holds the senders of the blocked votes for each batch, and undecided the latest batch with a quorum of those.
+	voters    map[protocol.Hash][]*node
+	undecided *proposal
+}
+
+// isBlocked also records the blocked votes.
+func (s *lateProofRun) isBlocked(message envelope, stage stallStage) bool {
+	switch kind := message.getConsensusKind(); {
+	case stage == stallProposals:
+		return kind == wireProposal
+	case kind != wireVote:
+		return stage == stallPrepareVotes && kind == wireTimeout && s.undecided != nil
+	}
+	cast, err := codec.Decode[vote](message.payload[wireHeaderBytes:])
+	if err != nil || stage == stallCommitVotes && cast.phase != protocol.PhaseCommit {
+		return false
+	}
+	if voters := s.voters[cast.headerHash]; !slices.Contains(voters, message.from) {
+		s.voters[cast.headerHash] = append(voters, message.from)
+	}
+	if len(s.voters[cast.headerHash]) >= s.getLatestEpoch().Quorum() {
+		s.undecided = s.checker.proposals[cast.headerHash]
+	}
+	return true
+}
+
+func (p lateProof) startRun(seed uint64) (*lateProofRun, error) {
 	drawn := drawScenario(seed, protocol.Version4)
-	drawn.partitionCount, drawn.hasArchive, drawn.splitsValidators = 2, false, true
-	s := newSimulation(seed, drawn, trace)
+	drawn.partitionCount, drawn.hasArchive, drawn.splitsValidators = 2, p.hasArchive, true
+	s := &lateProofRun{simulation: newSimulation(seed, drawn, getTrace()), isStalled: [2]bool{true, true}, voters: map[protocol.Hash][]*node{}}
 	if err := s.createNetwork(); err != nil {
-		return false, err
+		return nil, err
 	}
 	s.waitUntil("launch", s.areNodesReady)
 	s.repeatUntilHealed(maxOperationGap, s.submitRandomOperation)
 	s.runFor(2 * time.Second)
 
-	isStalled := [2]bool{true, true}
+	stage, isArchiveCut := stallProposals, false
 	s.interceptSend = func(message envelope) bool {
-		return isStalled[message.partition] && message.getConsensusKind() == wireProposal
+		return isArchiveCut && message.to.Archive || s.isStalled[message.partition] && s.isBlocked(message, stage)
 	}
 	s.runFor(time.Second)
-	keptAnswerCount, lost := len(s.checker.answers), &protocol.ResumeStatement{}
-	for _, partition := range []protocol.PartitionID{source, destination} {
+	s.keptAnswerCount = len(s.checker.answers)
+	for _, partition := range []protocol.PartitionID{lateSource, lateDestination} {
 		header := &s.checker.proposals[s.checker.certified[batchKey{partition, s.checker.tips[partition]}]].header
-		lost.Batches = append(lost.Batches, protocol.NewKnownBatch(header))
+		s.kept = append(s.kept, protocol.NewKnownBatch(header))
 	}
 	images := map[*node]machineImage{}
-	for _, n := range s.listNodes(func(n *node) bool { return n.hostsPartition(source) }) {
+	for _, n := range s.listNodes(func(n *node) bool { return !n.Archive && n.hostsPartition(lateSource) }) {
 		images[n] = machineImage{n.disk.cloneAfterCrash(s.random), maps.Clone(n.progress)}
+		n.setClockSkew(p.sourceClockLead)
 	}
-	isStalled[source] = false
+	s.isStalled[lateSource], isArchiveCut = false, true
 	s.runFor(4 * time.Second)
-	if isLocked {
-		s.interceptSend = func(message envelope) bool {
-			if !isStalled[message.partition] || message.getConsensusKind() != wireVote {
-				return false
-			}
-			cast, err := codec.Decode[vote](message.payload[wireHeaderBytes:])
-			return err == nil && cast.phase == protocol.PhaseCommit
-		}
-		s.waitUntil("lock", func() bool { return s.countLocks(batchKey{destination, lost.Batches[destination].Height + 1}) > 0 })
+	if stage = p.stage; stage != stallProposals {
+		s.waitUntil("undecided batch", func() bool { return s.undecided != nil })
 		s.runFor(time.Second)
 	}
 
@@ -64,51 +109,124 @@ func runLateProof(seed uint64, isLocked bool, trace io.Writer) (needsGovernance 
 		}
 	}
 	// Only the checker has this statement. It makes the audit forget the lost batches.
-	lost.NotBefore = protocol.NewTimestamp(s.scheduler.Now())
-	s.checker.discardBatches(lost, keptAnswerCount)
+	s.checker.discardBatches(&protocol.ResumeStatement{
+		Batches: s.kept, NotBefore: protocol.NewTimestamp(s.scheduler.Now()),
+	}, s.keptAnswerCount)
 	s.hasLostBatches = true
-	s.runFor(2 * s.network.MaxClockSkew)
+	isArchiveCut = false
+	s.runFor(s.scenario.maxNetworkDelay + p.downtime)
 	s.healNetwork()
-	hasContinued := func() bool { return s.checker.tips[source] > lost.Batches[source].Height }
-	if isLocked {
-		s.runFor(10 * time.Second)
-		if hasContinued() {
-			return false, errors.New("partition 0 has not waited for the locked batch")
-		}
-		isStalled[destination] = false
-	}
-	s.waitUntil("batch or suspension", func() bool { return hasContinued() || isLocked && s.needsGovernance() })
-	if !hasContinued() {
-		return true, s.checker.violation
-	}
-	isStalled[destination] = false
-	s.requireRecovery()
-	return false, s.checker.violation
+	return s, nil
 }
 
-// countLocks returns the number of nodes that have voted to commit a batch at key.
-func (s *simulation) countLocks(key batchKey) (count int) {
-	for _, n := range s.nodes {
-		if n.hostsPartition(key.partition) && n.process.getReplica(key.partition).Status().Consensus.LockedHeight == key.height {
-			count++
+// usesLostBatch reports whether undecided has an ack or a message that the kept batches of lateSource lack.
+func (s *lateProofRun) usesLostBatch(undecided *proposal) (bool, error) {
+	var sentLength uint64
+	for hash := s.checker.certified[batchKey{lateSource, s.kept[lateSource].Height}]; s.checker.proposals[hash] != nil; {
+		batch, err := s.checker.proposals[hash].decodeStreamBatch(s.network)
+		if err != nil {
+			return false, err
+		}
+		for _, outgoing := range batch.Outgoing {
+			if outgoing.Partition == lateDestination {
+				sentLength = max(sentLength, outgoing.End())
+			}
+		}
+		hash = s.checker.proposals[hash].header.Parent
+	}
+	batch, err := undecided.decodeStreamBatch(s.network)
+	if err != nil {
+		return false, err
+	}
+	return slices.ContainsFunc(batch.Acks, func(ack v4.Ack) bool { return ack.Partition == lateSource && ack.Height > s.kept[lateSource].Height }) ||
+		slices.ContainsFunc(batch.Incoming, func(incoming v4.Range) bool { return incoming.Partition == lateSource && incoming.End() > sentLength }), nil
+}
+
+func (s *lateProofRun) hasSourceContinued() bool {
+	return s.checker.tips[lateSource] > s.kept[lateSource].Height
+}
+
+// runUnattended requires that lateDestination uses no lost batch once lateSource has continued. The source must
+// wait exactly if the undecided batch uses one. It then needs governance if that batch is certified.
+func (p lateProof) runUnattended(seed uint64) (hasWaited, needsGovernance bool, _ error) {
+	s, err := p.startRun(seed)
+	if err != nil {
+		return false, false, err
+	}
+	if s.undecided != nil {
+		if hasWaited, err = s.usesLostBatch(s.undecided); err != nil {
+			return false, false, err
 		}
 	}
-	return count
+	if hasWaited {
+		s.runFor(10 * time.Second)
+		if s.hasSourceContinued() {
+			return true, false, errors.New("the source has not waited for the undecided batch")
+		}
+		s.isStalled[lateDestination] = false
+	}
+	s.waitUntil("batch or suspension", func() bool { return s.hasSourceContinued() || hasWaited && s.needsGovernance() })
+	if !s.hasSourceContinued() {
+		return hasWaited, true, s.checker.violation
+	}
+	s.isStalled[lateDestination] = false
+	s.requireRecovery()
+	return hasWaited, false, s.checker.violation
 }
 
 func TestProofOfALostBatchIsNotUsedAfterTheCutCheck(t *testing.T) {
 	t.Parallel()
-	var trace io.Writer
-	if *shouldTrace {
-		trace = os.Stdout
+	for name, chosen := range map[string]lateProof{
+		"received":                         {stage: stallProposals, downtime: 2 * time.Second},
+		"received just before the restart": {stage: stallProposals},
+		"prepared":                         {stage: stallPrepareVotes, downtime: 2 * time.Second},
+		"locked":                           {stage: stallCommitVotes, downtime: 2 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			waitCount, suspensionCount := 0, 0
+			for seed := *firstSeed; seed < *firstSeed+max(*seedCount/3, 1); seed++ {
+				hasWaited, needsGovernance, err := chosen.runUnattended(seed)
+				require.NoError(t, err, "seed %d", seed)
+				if hasWaited {
+					waitCount++
+				}
+				if needsGovernance {
+					suspensionCount++
+				}
+			}
+			t.Logf("%d waits, %d suspensions", waitCount, suspensionCount)
+			require.Equal(t, chosen.stage != stallProposals, waitCount > 0, "whether a seed has an undecided batch with a lost input")
+			require.True(t, chosen.stage != stallCommitVotes || suspensionCount > 0, "no seed has certified a locked batch with a lost input")
+		})
 	}
-	hasLockedLostMessage := false
+}
+
+// A clock that was ahead by more than the downtime makes a lost header look new. See journal/cut-check.md.
+func TestLostBatchThatPassesTheCutCheckCannotChangeTheSupply(t *testing.T) {
+	t.Parallel()
+	resumeCount := 0
 	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/3, 1); seed++ {
-		for _, isLocked := range []bool{false, true} {
-			needsGovernance, err := runLateProof(seed, isLocked, trace)
-			require.NoError(t, err, "seed %d with isLocked=%t", seed, isLocked)
-			hasLockedLostMessage = hasLockedLostMessage || needsGovernance
+		s, err := lateProof{stage: stallProposals, sourceClockLead: 900 * time.Millisecond, hasArchive: true}.startRun(seed)
+		require.NoError(t, err)
+		s.checker.statement.NotBefore = 0 // The new batches are earlier than the lost ones.
+		s.checker.allowsReplacedAcks = true
+		s.isStalled[lateDestination] = false
+		s.runFor(10 * time.Second)
+		if s.needsGovernance() {
+			resumeCount++
+			s.injectPowerLoss(nil) // The manual demands a restart after a conflict of certified prefixes.
+			s.healNetwork()
+			s.runFor(6 * s.scenario.options.Consensus.LongFenceGrace)
+			s.waitUntil("demand for a resume statement", s.needsGovernance)
+			statement, err := s.proposeResume()
+			require.NoError(t, err, "seed %d", seed)
+			s.checker.discardBatches(statement, s.keptAnswerCount)
+			s.resumeNetwork(statement)
 		}
+		s.requireRecovery()
+		require.NoError(t, s.checker.violation, "seed %d", seed)
 	}
-	require.True(t, hasLockedLostMessage, "no seed has locked a lost message")
+	t.Logf("%d resumes", resumeCount)
+	require.Positive(t, resumeCount, "no seed has used a lost batch")
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/engine"
@@ -40,7 +41,11 @@ func (s *simulation) needsGovernance() bool {
 // proposeResume returns a signed statement that names the latest consistent cut of the running nodes' logs.
 func (s *simulation) proposeResume() (*protocol.ResumeStatement, error) {
 	sources := make([]protocol.CutSource, s.network.PartitionCount)
+	isInconsistent := slices.ContainsFunc(s.listNodes((*node).isRunning), func(n *node) bool {
+		return !n.process.satisfies(func(status *replica.Status) bool { return !status.RecoveryCause.IsInconsistency() })
+	})
 	for partition := range sources {
+		sources[partition].MayHaveContinued = isInconsistent
 		replicas := s.listReplicas(protocol.PartitionID(partition))
 		for _, hosted := range replicas {
 			sources[partition].LastHeight = max(sources[partition].LastHeight, hosted.Status().LastLogHeight)

@@ -11,6 +11,9 @@ import (
 
 // streamAudit is a model of the streams, inboxes and unfinished records of protocol version 4. It uses only that version's formats.
 type streamAudit struct {
+	// allowsReplacedAcks is that of the checker.
+	allowsReplacedAcks bool
+
 	network    *protocol.Network
 	partitions []*auditedPartition
 }
@@ -229,7 +232,7 @@ func (a *streamAudit) checkInputs() error {
 				}
 			}
 			for _, ack := range batch.body.Acks {
-				if !a.isAckCertified(&ack, batch.header) {
+				if !a.allowsReplacedAcks && !a.isAckCertified(&ack, batch.header) {
 					return fmt.Errorf("P1: batch %d of partition %d has the ack %+v, which no earlier batch has stated", batch.header.Height, id, ack)
 				}
 			}

@@ -227,6 +227,9 @@ func (m *Machine) FindLockedBatch() (lock *protocol.Certificate, body []byte) {
 	return locked.Certificate, m.candidates.logged[locked.hash]
 }
 
+// IsRoundProposal reports whether headerHash is that of the current round's proposal.
+func (m *Machine) IsRoundProposal(headerHash protocol.Hash) bool { return m.proposalHash == headerHash }
+
 // IsPartitionRunning reports whether the partition has stayed up while this node restarted, or has certified batches since.
 func (m *Machine) IsPartitionRunning() bool {
 	return m.fence.state == FencePassed || m.fence.guard.hasRunningMembers

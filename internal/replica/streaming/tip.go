@@ -1,6 +1,8 @@
 package streaming
 
 import (
+	"slices"
+
 	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
@@ -41,4 +43,20 @@ func convertPrefix(prefix v4.Prefix) recovery.Prefix {
 // RejectOldHeaders implements engine.TipProvider.
 func (s *Service) RejectOldHeaders(source protocol.PartitionID, before protocol.Timestamp, tipHash protocol.Hash) {
 	s.node.receiver.RejectOldHeaders(source, before, tipHash)
+}
+
+// MayExceedTip implements engine.TipProvider.
+func (s *Service) MayExceedTip(body engine.Body, source protocol.PartitionID, tip *recovery.Tip) bool {
+	wrapped, isVersion4 := body.(interface{ UnwrapVersion4() *v4.Batch })
+	if !isVersion4 || int(s.node.Partition) >= len(tip.Outgoing) || body.FindEpochChange() != nil {
+		return true
+	}
+	for operation := range body.IterateOperations {
+		if operation.Change != nil {
+			return true
+		}
+	}
+	batch, sentLength := wrapped.UnwrapVersion4(), tip.Outgoing[s.node.Partition].Sent.Length
+	return slices.ContainsFunc(batch.Acks, func(ack v4.Ack) bool { return ack.Partition == source && ack.Height > tip.Height }) ||
+		slices.ContainsFunc(batch.Incoming, func(incoming v4.Range) bool { return incoming.Partition == source && incoming.End() > sentLength })
 }
