@@ -131,6 +131,20 @@ func runDisaster(seed uint64, drawn scenario, chosen disaster, splitsValidators 
 	keptAnswerCount := len(s.checker.answers)
 	s.runFor(2 * time.Second)
 
+	s.injectDisaster(chosen)
+	s.waitForRestarts()
+	if chosen.needsGovernance {
+		s.waitUntil("demand for a resume statement", s.needsGovernance)
+		if err := s.resumeAtLatestCut(keptAnswerCount); err != nil {
+			return s, err
+		}
+	}
+	s.requireRecovery()
+	return s, s.checker.violation
+}
+
+// injectDisaster takes images, lets the network continue, and damages it.
+func (s *simulation) injectDisaster(chosen disaster) {
 	var isArchiveCut [2]bool
 	s.interceptSend = func(message envelope) bool { return message.to.Archive && isArchiveCut[message.partition] }
 	for partition, kind := range chosen.damages {
@@ -149,26 +163,27 @@ func runDisaster(seed uint64, drawn scenario, chosen disaster, splitsValidators 
 	}
 	s.damageNodes(chosen, images)
 	s.scheduler.Schedule(s.scenario.maxNetworkDelay, func() { isArchiveCut = [2]bool{} })
-	s.runFor(6 * drawn.options.Consensus.LongFenceGrace)
-	s.healNetwork()
+}
 
-	if chosen.needsGovernance {
-		s.waitUntil("demand for a resume statement", s.needsGovernance)
-		// A cut leaves no log intact, so a dead member would need a lost-disk statement, which is not simulated.
-		for _, n := range s.nodes {
-			n.isRetired = false
-			s.startNode(n)
-		}
-		s.runFor(2 * time.Second)
-		statement, err := s.proposeResume()
-		if err != nil {
-			return s, err
-		}
+// waitForRestarts returns after the longest delay of damageNodes.
+func (s *simulation) waitForRestarts() {
+	s.runFor(6 * s.scenario.options.Consensus.LongFenceGrace)
+	s.healNetwork()
+}
+
+func (s *simulation) resumeAtLatestCut(keptAnswerCount int) error {
+	// A cut leaves no log intact, so a dead member would need a lost-disk statement, which is not simulated.
+	for _, n := range s.nodes {
+		n.isRetired = false
+		s.startNode(n)
+	}
+	s.runFor(2 * time.Second)
+	statement, err := s.proposeResume()
+	if err == nil {
 		s.checker.discardBatches(statement, keptAnswerCount)
 		s.resumeNetwork(statement)
 	}
-	s.requireRecovery()
-	return s, s.checker.violation
+	return err
 }
 
 func TestDisastersConserveTheSupplyAndNeedGovernanceOnlyAfterALoss(t *testing.T) {
