@@ -57,7 +57,7 @@ func (r *Replica) pollEpochs() {
 		r.epochPollIndex++
 		r.requestEpochs(keys[r.epochPollIndex%len(keys)], partition)
 		r.pollEarlierEpochs(keys)
-		r.pollCommitteeCheck(keys)
+		r.committeeCheck.pollValidators()
 	}
 	// The notice of learnEpochs can be lost, and the validator's other node may be the only one that knows the change.
 	if admin := r.network.PartitionOf(protocol.AdminChain); admin != r.config.Partition {
@@ -110,7 +110,10 @@ func (r *Replica) handleEpochRequest(from protocol.PublicKey, request *epochRequ
 
 func (r *Replica) handleEpochResponse(from protocol.PublicKey, response *epochResponse) {
 	r.addEarlierEpochs(from, response.changes)
-	r.compareEpochChanges(from, response.changes)
+	if r.committeeCheck.compareChanges(from, response.changes) {
+		r.fork.isRefuted = true
+		r.publishStatus()
+	}
 	isNew := false
 	for index := range response.changes {
 		change := &response.changes[index]

@@ -321,12 +321,38 @@ func (c *testCluster) addNodeWithForgedCommittee(listsForgedCommittee bool) *tes
 }
 
 func TestNodeWithAForgedCommitteeStopsServingOnceItReachesTheConfiguredOne(t *testing.T) {
-	misled := launchCluster(t, nil).addNodeWithForgedCommittee(false)
+	requireForgeryReported(t, launchCluster(t, nil).addNodeWithForgedCommittee(false))
+}
 
+func TestNodeWithAForgedCommitteeStopsServingAlthoughItsNodesFileListsThatToo(t *testing.T) {
+	c := launchCluster(t, nil)
+	misled := c.addNodeWithForgedCommittee(true)
+
+	c.waitUntil("refusal", func() bool { return !misled.Status().Serving })
+
+	requireForgeryReported(t, misled)
+}
+
+func requireForgeryReported(t *testing.T, misled *testNode) {
 	require.False(t, misled.Status().Serving)
 	require.ErrorContains(t, misled.Status().Err, "another committee for epoch 1")
 	require.Empty(t, misled.Status().IntactRanges)
 	require.Nil(t, misled.Status().ForkHeight)
+}
+
+func TestForgedCommitteeOfAThirdOfTheConfiguredValidatorsStopsNoOtherNode(t *testing.T) {
+	c := launchCluster(t, nil)
+	members := c.nodes
+	forger := c.addNodeWithForgedCommittee(true)
+	configured := []protocol.PublicKey{members[0].self, members[1].self, forger.self}
+	members[0].config.ListValidators = func() []protocol.PublicKey { return configured }
+	members[1].loop.Stop()
+
+	c.waitUntil("comparison", func() bool { return members[0].committeeCheck.comparisons[forger.self] == comparisonDifferent })
+	c.RunFor(10 * time.Second)
+
+	require.NoError(t, members[0].Status().Err)
+	require.True(t, members[0].Status().Serving)
 }
 
 func TestLaterCommitteeChangeDoesNotHideTheBatchesBelowAGap(t *testing.T) {

@@ -65,13 +65,6 @@ func TestKnownBugQuorumThatStartsWithClocksAheadStopsPayments(t *testing.T) {
 	require.ErrorIs(t, result.Err, ErrExpired, "the bug is fixed: require a payment once the clocks are correct")
 }
 
-// See journal/bugs/forged-committee-change-is-served.md.
-func TestKnownBugForgedCommitteeIsKeptWhileTheNodesFileListsIt(t *testing.T) {
-	misled := launchCluster(t, nil).addNodeWithForgedCommittee(true)
-
-	require.True(t, misled.Status().Serving, "the bug is fixed: require that the node returns to the real committee")
-}
-
 // See journal/bugs/backdated-fork-survives-below-a-gap.md.
 func TestKnownBugArchiveServesABackdatedForkBelowBatchesThatNobodyHas(t *testing.T) {
 	c := launchCluster(t, func(config *Config) {

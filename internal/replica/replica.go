@@ -89,7 +89,7 @@ func New(config Config) (*Replica, error) {
 		savedEpoch: config.Verifier.LatestEpoch().Epoch, gate: gate, timing: timing.NewRecorder(gate.Now),
 	}
 	r.options = &r.config.Options
-	r.drain.config = &r.config
+	r.drain.config, r.committeeCheck.config = &r.config, &r.config
 	r.startup.storeLoop.Loop = config.Loop
 	r.policy = r.newPolicy()
 	r.recovery = newRecoveryMonitor(&r.config, &r.candidates, func() []*protocol.Certificate {
