@@ -1,16 +1,28 @@
 package clientapi
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/fault"
+	"github.com/corvane-pay/cairn/internal/lab/testnet"
+	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
 func TestRelaysDirectPaymentDoesNotOvertakeItsPaymentViaItself(t *testing.T) {
-	n := startNetwork(t, nil)
+	t.Parallel()
+	for _, version := range []uint32{protocol.Version3, protocol.Version4} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+			requireRelaysOwnOrder(t, startNetwork(t, func(spec *testnet.Spec) { spec.ProtocolVersion = version }))
+		})
+	}
+}
+
+func requireRelaysOwnOrder(t *testing.T, n *testNetwork) {
+	t.Helper()
 	n.setFaults(n.ListNodes(), fault.Settings{HoldDelivery: true})
 	viaItself := client.NewTransfer(relayChain, client.Leg{Recipient: 2, Amount: 1, HasVia: true, Via: relayChain})
 	n.requireStatus(client.StatusSent, viaItself)

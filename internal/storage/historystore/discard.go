@@ -9,11 +9,13 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"path"
 	"slices"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/storage"
 )
 
 // FormatDiscardedDirectory returns the directory for the objects that are discarded now.
@@ -73,18 +75,11 @@ func (s *Store) listSegmentsAfter(ctx context.Context, partition protocol.Partit
 
 // discardDerivedObjects moves to directory the snapshots and index parts that depend on a batch after last.
 func (s *Store) discardDerivedObjects(ctx context.Context, partition protocol.PartitionID, last protocol.BatchHeight, directory string) error {
-	var names []string
+	names, indexErr := s.listIndexNames(ctx, partition, protocol.BatchRange{First: last + 1, Last: math.MaxInt64})
 	snapshots, snapshotErr := s.ListSnapshots(ctx, partition)
 	for _, snapshot := range snapshots {
 		if snapshot.Height > last {
 			names = append(names, snapshot.getName())
-		}
-	}
-	parts, indexErr := s.ListIndexParts(ctx, partition)
-	for _, part := range parts {
-		var heights protocol.BatchRange
-		if _, err := fmt.Sscanf(part, "%d-%d", &heights.First, &heights.Last); err == nil && heights.Last > last {
-			names = append(names, formatIndexName(partition, part))
 		}
 	}
 	err := errors.Join(snapshotErr, indexErr)
@@ -92,6 +87,18 @@ func (s *Store) discardDerivedObjects(ctx context.Context, partition protocol.Pa
 		err = s.moveObject(ctx, names[index], directory)
 	}
 	return err
+}
+
+// listIndexNames returns the objects of the index parts whose last batch is in lastHeights.
+func (s *Store) listIndexNames(ctx context.Context, partition protocol.PartitionID, lastHeights protocol.BatchRange) (names []string, _ error) {
+	parts, err := s.ListIndexParts(ctx, partition)
+	for _, part := range parts {
+		var heights protocol.BatchRange
+		if _, err := fmt.Sscanf(part, "%d-%d", &heights.First, &heights.Last); err == nil && containsHeight(lastHeights, heights.Last) {
+			names = append(names, formatIndexName(partition, part))
+		}
+	}
+	return names, err
 }
 
 // writeSegmentPrefix stores the batches up to last of the segment of heights as a segment of their own.
@@ -102,13 +109,18 @@ func (s *Store) writeSegmentPrefix(ctx context.Context, partition protocol.Parti
 	} else if err != nil {
 		return err
 	}
-	prefix := protocol.BatchRange{First: heights.First, Last: min(last, segment.Heights.Last)}
-	object, err := encodeSegment(prefix.First, segment.Batches[:prefix.Last+1-prefix.First])
+	return s.writeSegment(ctx, partition, heights.First, segment.Batches[:min(last, segment.Heights.Last)+1-heights.First])
+}
+
+// writeSegment stores batches, which start at height first, as one segment, and verifies it.
+func (s *Store) writeSegment(ctx context.Context, partition protocol.PartitionID, first protocol.BatchHeight, batches []storage.LoggedBatch) error {
+	heights := protocol.BatchRange{First: first, Last: first + protocol.BatchHeight(len(batches)) - 1}
+	object, err := encodeSegment(first, batches)
 	if err == nil {
-		err = s.writeObject(ctx, FormatSegmentName(partition, prefix), object)
+		err = s.writeObject(ctx, FormatSegmentName(partition, heights), object)
 	}
 	if err == nil {
-		_, err = s.readSegment(ctx, partition, prefix, true)
+		_, err = s.readSegment(ctx, partition, heights, true)
 	}
 	return err
 }

@@ -122,12 +122,5 @@ func (s *Store) copyBatches(ctx context.Context, source *Reader, heights protoco
 		}
 		batches = append(batches, read[0])
 	}
-	object, err := encodeSegment(heights.First, batches)
-	if err == nil {
-		err = s.writeObject(ctx, FormatSegmentName(source.partition, heights), object)
-	}
-	if err == nil {
-		_, err = s.readSegment(ctx, source.partition, heights, true)
-	}
-	return err
+	return s.writeSegment(ctx, source.partition, heights.First, batches)
 }

@@ -123,13 +123,8 @@ func (s *Store) findForkedObjects(
 		}
 	}
 	// The name of an index part does not show its history. An archive that needs one rebuilds it.
-	parts, indexErr := s.ListIndexParts(ctx, partition)
-	for _, part := range parts {
-		var heights protocol.BatchRange
-		if _, err := fmt.Sscanf(part, "%d-%d", &heights.First, &heights.Last); err == nil && containsHeight(logged, heights.Last) {
-			objects.names = append(objects.names, formatIndexName(partition, part))
-		}
-	}
+	parts, indexErr := s.listIndexNames(ctx, partition, logged)
+	objects.names = append(objects.names, parts...)
 	return objects, errors.Join(readErr, listErr, snapshotErr, indexErr)
 }
 
