@@ -134,6 +134,7 @@ An entry without a note applies to every protocol version. The code of versions 
 | [One rule for recovery](recovery-rule.md) | |
 | [The certified generation](generations.md) | Version 4 |
 | [Losses that no recovery rule can prevent](recovery-limits.md) | |
+| [The known losses and wrong answers of 0e0bb7a](known-losses.md) | Each with its test or its limit, and the size of recovery |
 | [Review of the recovery rule](recovery-review.md) | |
 
 ## Storage and history

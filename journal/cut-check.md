@@ -35,13 +35,30 @@ delivered after the check. And `FindCut` knew only channels, so a version 4 netw
 ## Costs
 
 - A cold partition needs a tip, and so a restored state, from its own validator or f + 1 validators in every other partition. After a mass wipe, the first partition now waits for the last one's restore.
-- A cold partition waits while a running one holds a lock and lacks a quorum.
+  That is the rule itself: the model changes the supply once a partition votes without a tip. Tips from survivors' headers would avoid the wait, but f faulty members could withhold the proofs. Not built.
+- A cold partition waits while a running one lacks a quorum and has an undecided batch that uses a lost one.
 
-## Open
+## Lost batches that passed the check
 
-- A proposal that a member has prepared but not locked when it confirms the tip can still be certified. So can a lost batch from within the clock skew bound before the restart.
-  The mismatch then suspends the network within seconds, and the cut discards that batch. A unit test covers that cut, and 10 of 10 simulated runs without the rejection resumed on it with a clean audit.
-- Acks of replaced batches and forgotten statements were [closed later](generations.md).
+The first version confirmed a final tip unless the member held a lock, and rejected headers older than the clock skew bound. All figures are measured in the simulator, on 40 seeds each.
+
+| Window | Change | Without it | With it |
+|---|---|---|---|
+| A member had prepared a batch with a lost input, and no lock yet. | It withholds the confirmation for every undecided batch that exceeds the tip. | The source continued, on the first seed. | 39 waits, and all resumed unattended. |
+| A lost header was from the last 5 s before the restart. | Headers from before the sibling's start are rejected too. | The second seed failed. | All resumed unattended. |
+| Any lock delayed the source. | Only one that exceeds the tip does, by its lengths and ack heights. | | The one seed with a harmless lock continued at once. |
+
+Two windows remain: a clock that was ahead by more than the downtime, and a lock that appears after f + 1 confirmations, as from a leader that was cut off or a member that restarts late.
+Comparing lengths also misses a source that has forked and returned to its first disk while one batch was undecided. The mismatch then suspends the network.
+With clocks 0.9 s ahead and no downtime, 31 of 40 seeds needed a resume statement, and all 40 conserved the supply. A run can keep an ack of a replaced batch whose messages were consumed again.
+
+| Rejected by reasoning | Why |
+|---|---|
+| Rejecting headers until the sibling's start plus the skew bound | It closes the first window, and delays delivery by up to 5 s after every cold start. |
+| Refusing to vote for a late lock that exceeds the tip | The locked members vote for nothing else, so that needs governance too. A locked batch has no evidence, so a correct one from after the restart looks the same. |
+| Counting a leader's own proposals of earlier rounds | While proposals are lost, every member leads in turn, and none would confirm. |
+
+Acks of replaced batches and forgotten statements were [closed later](generations.md).
 
 ## A review of the check
 

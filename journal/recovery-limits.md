@@ -13,6 +13,8 @@ The guarantees state these as limits, and tests named `TestLimit...` show them. 
 | Running partitions confirm payments while one that has lost batches is down. | An outage of that partition with its disks intact | That one partition's outage stops no other. Payments until the silence is noticed would still be lost. |
 | A statement gives up a batch that survives only as a lock, after a quorum has lost its logs. | The quorum certified another batch at that height, and reported a payment of the locked one as expired, which is final. | That an expired payment never executes |
 | The sole member of a committee returns to an image from before the committee grew, and no later member reaches it. | A power loss of a network that still has one member | Restarting a network of one member. A production genesis therefore needs four. |
+| A new node follows retired keys while it reaches no honest node, or at most a third of its listed validators. | The real network, in which those keys never retired, and the others are faulty | Joining from genesis without a recent trust root |
+| An archive serves a backdated fork below batches that no node has. | An honest archive with the same gap. A forgery needs a retired quorum, and then too few current members have voted below the gap to endorse either history. | All history before such a gap, for good, including its only copy |
 
 Two of these could be narrowed, at a price that users would notice more:
 

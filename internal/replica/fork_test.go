@@ -382,3 +382,25 @@ func TestLaterCommitteeChangeDoesNotHideTheBatchesBelowAGap(t *testing.T) {
 		holder.restartProcess()
 	}
 }
+
+// No rule can prevent this. See journal/recovery-limits.md.
+func TestLimitArchiveServesABackdatedForkBelowBatchesThatNobodyHas(t *testing.T) {
+	c := launchCluster(t, func(config *Config) {
+		config.Archive = config.Signer.PublicKey() == observerSigner.PublicKey()
+		config.PruneWithoutArchive = !config.Archive
+	})
+	archive := c.addObserver()
+	forged := c.misleadObserver(archive)
+	for _, n := range c.nodes {
+		c.waitUntil("pruned log", func() bool { return n.Status().FirstLogHeight > forged.Height+1 })
+	}
+
+	c.nodes = append(c.nodes, archive)
+	archive.restartProcess()
+	isServed := c.RunUntil(virtualTimeout, func() bool {
+		batch, err := archive.ReadBatch(forged.Height)
+		return err == nil && batch.Certificate.Header == forged && archive.Status().Serving && archive.follower.applied.Header.Epoch == 1
+	})
+
+	require.True(t, isServed)
+}

@@ -65,28 +65,6 @@ func TestKnownBugQuorumThatStartsWithClocksAheadStopsPayments(t *testing.T) {
 	require.ErrorIs(t, result.Err, ErrExpired, "the bug is fixed: require a payment once the clocks are correct")
 }
 
-// See journal/bugs/backdated-fork-survives-below-a-gap.md.
-func TestKnownBugArchiveServesABackdatedForkBelowBatchesThatNobodyHas(t *testing.T) {
-	c := launchCluster(t, func(config *Config) {
-		config.Archive = config.Signer.PublicKey() == observerSigner.PublicKey()
-		config.PruneWithoutArchive = !config.Archive
-	})
-	archive := c.addObserver()
-	forged := c.misleadObserver(archive)
-	for _, n := range c.nodes {
-		c.waitUntil("pruned log", func() bool { return n.Status().FirstLogHeight > forged.Height+1 })
-	}
-
-	c.nodes = append(c.nodes, archive)
-	archive.restartProcess()
-	isServed := c.RunUntil(virtualTimeout, func() bool {
-		batch, err := archive.ReadBatch(forged.Height)
-		return err == nil && batch.Certificate.Header == forged && archive.Status().Serving && archive.follower.applied.Header.Epoch == 1
-	})
-
-	require.True(t, isServed, "the bug is fixed: require that the restored archive never serves the forged batch")
-}
-
 // See journal/bugs/committee-change-hides-batches-below-a-gap.md.
 func TestKnownBugRestoreAcrossACommitteeChangeWithholdsTheLastBatch(t *testing.T) {
 	holder, _, last := restoreAcrossReplacement(t, 0)

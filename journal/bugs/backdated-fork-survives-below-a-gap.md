@@ -9,6 +9,6 @@
 - **Cost** (estimated). An honest validator that was down during a committee change forwards the reads of its old batches. One more synced write for each restore with a gap, and each refill of one.
 - **Rejected without building.** Deriving the gaps from the scrub needs no file, but would withhold every batch of a retired epoch after each start until the scrub reaches it.
 - **Limit.** Gaps that an earlier release has left are not listed. An archive serves the batches below a gap, because it has one only if no node has the linking batches,
-  and withholding would then take away all earlier history for good. `TestKnownBugArchiveServesABackdatedForkBelowBatchesThatNobodyHas` is expected to fail.
+  and withholding would then take away all earlier history for good. `TestLimitArchiveServesABackdatedForkBelowBatchesThatNobodyHas` shows [that limit](../recovery-limits.md).
 - **Rejected without building.** Letting an archive withhold what [a quorum of the latest committee has not extended](committee-change-hides-batches-below-a-gap.md).
   An honest archive would lose all its earlier history to clients after more than f replacements. A misled one has already indexed the fork and uploaded it to its stores, which would still serve it.
