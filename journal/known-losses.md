@@ -47,8 +47,8 @@ All measured on version 4, with no violation.
 |---|---|
 | `make model`: the fence and the margin of one partition | 23 searches, up to 16 million states |
 | The model of two partitions, in package `recovery` | 43,508 states |
-| The simulator's 16 fixed disasters, with one and two nodes per validator | FIXEDRUNS |
-| Two drawn disasters in a row, with two nodes per validator and a resume whenever the network demands one | MIXRUNS |
+| The simulator's 16 fixed disasters, with one and two nodes per validator | 600 runs, from seed 453000 |
+| Two drawn disasters in a row, with two nodes per validator and a resume whenever the network demands one | 600 seeds from 452000, with 669 resumes |
 
 The simulator has no history stores. An archive that lacks the last batches stands for an unreadable one, and the process tests in `test/archive` cover real stores.
 
