@@ -39,7 +39,7 @@ var accountRuleMutations = []mutation{
 	},
 	{
 		"held money is spent",
-		Substitution{accountDirectory, `d\.Balance-d\.GetDetails\(source\)\.holdTotals\.amount`, `d.Balance`},
+		Substitution{accountDirectory, `d\.Balance-d\.getRestrictions\(source\)\.holdTotals\.amount`, `d.Balance`},
 		simulatorDirectory, "TestSeedsWithAccountRules", `it spends held money`,
 	},
 	{

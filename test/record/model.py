@@ -9,6 +9,8 @@ from formats import get_kind
 from session import GENESIS_BALANCE, OPERATION_TTL_SECONDS, RELAYS
 
 CONTROLLER_KINDS = ("FREEZE", "UNFREEZE", "RECOVER_OWNER", "CLOSE_CHAIN")
+# A block of version 4 has 8 bytes of its parent's hash.
+VERSION_4_LINK_DIGITS = 16
 # A Message is one hop. final_recipient is None unless a relay is to forward it, or has.
 Message = collections.namedtuple("Message", "sender recipient kind id payer leg amount final_recipient data")
 Row = collections.namedtuple("Row", "timestamp_ms kind id leg amount balance reference")
@@ -114,7 +116,9 @@ class BlockExecution:
             self.ledger.sent[self.chain, message.recipient].append((message, self.timestamp_ms))
         if block["height"] == 0 and self.state.owner is None:
             return  # The partition has refunded credits for a chain that is not open.
-        if previous.block_hash and (block["height"], block["previousHash"]) != (previous.height + 1, previous.block_hash):
+        link_length = VERSION_4_LINK_DIGITS if self.batch["version"] >= 4 else len(previous.block_hash)
+        is_linked = block["height"] == previous.height + 1 and block["previousHash"][:link_length] == previous.block_hash[:link_length]
+        if previous.block_hash and not is_linked:
             self.report_violation(f"it does not follow block {previous.height}")
         self.update_state(
             height=block["height"], batch_height=self.batch["height"], block_hash=block["hash"], state_hash=block["stateHash"]
