@@ -42,10 +42,14 @@ func (p *batchPacer) getNextTokenTime() time.Time {
 
 // ComputeInterval returns the interval at which the fixed cost of voting in partitionCount
 // partitions, or that of leading one if it is higher, equals the budget that spareCores gives.
-// That is spareCores on a saturated node, and twice as much from one spare core on, where a shorter wait outweighs the load.
+// Leading counts only beside another partition: a leader's steps follow each other, so a wait would protect nothing else.
+// The budget is spareCores on a saturated node, and twice as much from one spare core on, where a shorter wait outweighs the load.
 func ComputeInterval(memberCount, partitionCount int, spareCores float64) time.Duration {
 	batchCost := batchBaseCost + time.Duration(memberCount)*batchCostPerMember
-	fixedCost := float64(batchCost) * float64(max(partitionCount, leaderCostBatches))
+	fixedCost := float64(batchCost)
+	if partitionCount > 1 {
+		fixedCost *= float64(max(partitionCount, leaderCostBatches))
+	}
 	budgetCores := spareCores * (1 + min(spareCores, 1))
 	return time.Duration(min(fixedCost/budgetCores, float64(maxMeasuredInterval)))
 }

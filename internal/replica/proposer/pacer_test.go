@@ -58,3 +58,8 @@ func TestIntervalOfFortyMembersFollowsTheSpareCores(t *testing.T) {
 		require.InDelta(t, expectedMilliseconds, ComputeInterval(40, 6, spareCores).Seconds()*1000, 0.5, "%v spare cores", spareCores)
 	}
 }
+
+func TestIntervalOfANodeWithOnePartitionOmitsTheCostOfLeading(t *testing.T) {
+	require.InDelta(t, 29, ComputeInterval(40, 1, 0.15).Seconds()*1000, 0.5)
+	require.InDelta(t, 145, ComputeInterval(40, 2, 0.15).Seconds()*1000, 0.5)
+}
