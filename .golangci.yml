@@ -183,7 +183,7 @@ linters:
           deny:
             - *other-packages
         replica:
-          files: ["**/internal/{replica,replica/batchlog,replica/catchup,replica/mempool,replica/proposer}/*.go", "!$test"]
+          files: ["**/internal/{replica,replica/batchlog,replica/catchup,replica/drafts,replica/mempool,replica/proposer}/*.go", "!$test"]
           list-mode: lax
           allow:
             - github.com/corvane-pay/cairn/internal/protocol
@@ -194,6 +194,7 @@ linters:
             - github.com/corvane-pay/cairn/internal/replica/consensus$
             - github.com/corvane-pay/cairn/internal/replica/batchlog$
             - github.com/corvane-pay/cairn/internal/replica/catchup$
+            - github.com/corvane-pay/cairn/internal/replica/drafts$
             - github.com/corvane-pay/cairn/internal/replica/mempool$
             - github.com/corvane-pay/cairn/internal/replica/proposer$
             - github.com/corvane-pay/cairn/internal/eventloop$
@@ -363,7 +364,7 @@ linters:
             - "!**/internal/{ledger,replica/delivery,replica/sources,replica/statesync}/*.go"
             - "!**/internal/replica/streaming/*.go"
             - "!**/internal/engine/*/**.go"
-            - "!**/internal/{replica,replica/batchlog,replica/catchup,replica/mempool,replica/proposer}/*.go"
+            - "!**/internal/{replica,replica/batchlog,replica/catchup,replica/drafts,replica/mempool,replica/proposer}/*.go"
             - "!**/internal/{clientlib/apiconv,clientlib/nodepool,clientlib/receipt}/*.go"
             - "!**/internal/{ops/governance,ops/maintenance,ops/netclient,ops/netstatus,ops/web}/*.go"
             - "!**/internal/node/api/*.go"

@@ -37,6 +37,9 @@ func (o traceObserver) ObserveVote(partition protocol.PartitionID, vote consensu
 	}})
 }
 
+// ObserveProposal does nothing: a trace has no bodies.
+func (traceObserver) ObserveProposal(protocol.PartitionID, []byte) {}
+
 func (o traceObserver) ObserveChainState(partition protocol.PartitionID, id protocol.ChainID, state engine.ChainState, cause error) {
 	change := trace.ChainState{Partition: partition, Chain: id, State: state.String()}
 	if cause != nil {

@@ -45,6 +45,12 @@ func ComputeSignatureListDigest(network Hash, partition PartitionID, encodedList
 	return computeHash(domainSignatureList, append(codec.AppendUvarint(network[:], partition), encodedList...))
 }
 
+// ComputeDraftDigest returns what a leader signs to authenticate encodedPart, which no certificate covers.
+func ComputeDraftDigest(network Hash, partition PartitionID, encodedPart []byte) Hash {
+	partHash := computeHash(domainDraft, encodedPart)
+	return computeHash(domainDraft, append(codec.AppendUvarint(network[:], partition), partHash[:]...))
+}
+
 // AppendTo implements codec.Encoder.
 func (v *Vote) AppendTo(buffer []byte) []byte {
 	return append(codec.AppendUvarints(codec.AppendUvarint(buffer, v.Member), v.Excluded), v.Signature[:]...)

@@ -191,6 +191,8 @@ func (r *Replica) commitBatch(batch *engine.Batch, executed *candidate) error {
 func (r *Replica) advanceMachine(certificate *protocol.Certificate) {
 	follower, now := &r.follower, r.config.Loop.Now()
 	follower.applied = certificate
+	r.rebuilder.DeleteThrough(certificate.Header.Height)
+	r.signatures.cancelEarlyJobs(certificate.Header.Height)
 	unconverted := r.findUnconvertedLedger()
 	if unconverted != nil {
 		r.machine.SetReady(now, false)

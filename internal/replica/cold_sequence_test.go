@@ -56,7 +56,7 @@ func TestVoterAndArchiveCheckTheSequenceOfAColdChannel(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			n, batch := buildBatchWithColdSequence(t, test.sequence)
 			header := &batch.Certificate.Header
-			_, err := n.executeProposal(consensus.Validation{Header: header, HeaderHash: header.ComputeHash(), Body: batch.Summary.Encoded, Prepared: true}, &candidate{})
+			_, err := n.executeProposal(consensus.Validation{Header: header, HeaderHash: header.ComputeHash(), Body: batch.Summary.Encoded, Prepared: true}, nil, &candidate{})
 			require.ErrorIs(t, err, test.expected, "voter")
 
 			n.config.Archive = true

@@ -74,6 +74,8 @@ func DefaultOptions() Options {
 // Observer receives, on the loop, the events that an independent checker needs.
 type Observer interface {
 	ObserveVote(partition protocol.PartitionID, vote consensus.ObservedVote)
+	// ObserveProposal precedes a proposal that is sent without its body, and has the consensus message with that body.
+	ObserveProposal(partition protocol.PartitionID, payload []byte)
 	ObserveChainState(partition protocol.PartitionID, id protocol.ChainID, state engine.ChainState, cause error)
 	ObserveFailure(partition protocol.PartitionID, cause error)
 }

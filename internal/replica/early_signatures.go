@@ -1,19 +1,30 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
 )
 
-// earlyJob checks a signature list before the proposal of its height arrives. Its leader may be
-// faulty, so a result counts only for the same key, digest and signature.
+// maxEarlyJobs covers the batch that is voted on and the next.
+const maxEarlyJobs = 2
+
+// earlyJob checks the signature list, or the parts of the draft, before the proposal of its height arrives.
+// Its leader may be faulty, so a result counts only for the same key, digest and signature.
 type earlyJob struct {
-	signatureJob
-	height protocol.BatchHeight
 	sender protocol.PublicKey
-	// indexes maps a digest to an element of checks.
-	indexes map[protocol.Hash]int
+	groups []*signatureJob
+	// checks maps a digest to its check. checkCount also counts repeated digests.
+	checks     map[protocol.Hash]earlyCheck
+	checkCount int
+}
+
+// earlyCheck is element index of the checks of group.
+type earlyCheck struct {
+	group *signatureJob
+	index int
 }
 
 // listSignatureChecks returns the checks of requests, except for committee changes, which have no owner signature.
@@ -32,43 +43,68 @@ func (s *signatureStage) startEarlyJob(list *consensus.SignatureList, isVerified
 	if list.Height <= s.validatedHeight {
 		return
 	}
-	s.early.cancel()
-	job := &earlyJob{height: list.Height, sender: list.Sender, indexes: make(map[protocol.Hash]int, len(list.Checks))}
-	checks := list.Checks[:0]
+	s.cancelEarlyJobs(list.Height - min(list.Height, maxEarlyJobs))
+	if s.early == nil {
+		s.early = map[protocol.BatchHeight]*earlyJob{}
+	}
+	job := s.early[list.Height]
+	if job == nil || job.sender != list.Sender {
+		job.cancel()
+		job = &earlyJob{sender: list.Sender, checks: make(map[protocol.Hash]earlyCheck, len(list.Checks))}
+		s.early[list.Height] = job
+	}
+	group := &signatureJob{checks: list.Checks[:0]}
 	for _, check := range list.Checks {
-		if !isVerified(check) {
-			job.indexes[check.Digest] = len(checks)
-			checks = append(checks, check)
+		if _, isKnown := job.findCheck(check); !isKnown && !isVerified(check) && job.checkCount < consensus.MaxListedSignatures {
+			job.checks[check.Digest] = earlyCheck{group, len(group.checks)}
+			group.checks = append(group.checks, check)
+			job.checkCount++
 		}
 	}
-	job.checks = checks
-	s.early = job
-	s.startJob(&job.signatureJob)
+	job.groups = append(job.groups, group)
+	s.startJob(group)
 }
 
 // takeEarlyJob returns the job for height, or nil. Only one validation gets it, because that may cancel it.
 func (s *signatureStage) takeEarlyJob(height protocol.BatchHeight) *earlyJob {
 	s.validatedHeight = height
-	job := s.early
-	if job == nil || job.height != height {
-		return nil
-	}
-	s.early = nil
+	job := s.early[height]
+	delete(s.early, height)
 	return job
 }
 
-// findCheck accepts a nil receiver.
-func (j *earlyJob) findCheck(check protocol.SignatureCheck) (index int, found bool) {
-	if j == nil {
-		return 0, false
+// cancelEarlyJobs cancels the jobs up to height that no validation has taken.
+func (s *signatureStage) cancelEarlyJobs(height protocol.BatchHeight) {
+	for jobHeight, job := range s.early {
+		if jobHeight <= height {
+			job.cancel()
+			delete(s.early, jobHeight)
+		}
 	}
-	index, found = j.indexes[check.Digest]
-	return index, found && j.checks[index] == check
+}
+
+// findCheck accepts a nil receiver.
+func (j *earlyJob) findCheck(check protocol.SignatureCheck) (early earlyCheck, found bool) {
+	if j == nil {
+		return early, false
+	}
+	early, found = j.checks[check.Digest]
+	return early, found && early.group.checks[early.index] == check
 }
 
 // cancel accepts a nil receiver.
 func (j *earlyJob) cancel() {
-	if j != nil {
-		j.isCanceled.Store(true)
+	for index := 0; j != nil && index < len(j.groups); index++ {
+		j.groups[index].isCanceled.Store(true)
 	}
+}
+
+func (j *earlyJob) isDone() bool {
+	return !slices.ContainsFunc(j.groups, func(group *signatureJob) bool { return !group.isDone })
+}
+
+func (j *earlyJob) hasInvalidSignature() bool {
+	return slices.ContainsFunc(j.groups, func(group *signatureJob) bool {
+		return group.isDone && slices.Contains(group.results, ErrInvalidSignature)
+	})
 }

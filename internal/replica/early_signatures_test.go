@@ -17,7 +17,7 @@ const listedOperationCount = 60
 func launchListingCluster(t *testing.T) (leader, voter *testNode, recorder *groupRecorder) {
 	c := launchCluster(t, func(config *Config) {
 		config.GetWireVersion = func(protocol.PublicKey) peer.WireVersion { return peer.WireVersion4 }
-		config.Options.Proposals.ListMaxDurationPerOperation = time.Second
+		config.Options.Proposals.ListMaxDurationPerOperation, config.Options.Proposals.DraftMinItems = time.Second, 0
 	}, withLeaderTerm(time.Hour))
 	leader, voter = c.findLeaderAndVoter()
 	for _, n := range c.nodes {
@@ -37,8 +37,8 @@ func certifyOneBatch(leader, voter *testNode) (hadEarlyJob bool) {
 	leader.loop.MaxOffloadDelay = 200 * time.Millisecond // The build takes longer than a forwarded list.
 	results := leader.startOperations(c.newTransfers(listedOperationCount)...)
 	c.waitUntil("results", func() bool {
-		early := voter.signatures.early
-		hadEarlyJob = hadEarlyJob || early != nil && early.isDone && len(early.checks) > listedOperationCount/3
+		early := voter.signatures.early[voter.ledger.NextHeight()]
+		hadEarlyJob = hadEarlyJob || early != nil && early.isDone() && len(early.checks) > listedOperationCount/3
 		return len(results) == listedOperationCount
 	})
 	for _, result := range results {

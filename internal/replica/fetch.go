@@ -62,7 +62,7 @@ func (r *Replica) fetchMissingBatches() {
 		}
 		return
 	}
-	if holdsFetches || !fetcher.IsRequestDue(now) || r.isLogQueueFull() {
+	if holdsFetches || r.rebuilder.willSupplyBatch(r.getTargetCertificate().Header.Height) || !fetcher.IsRequestDue(now) || r.isLogQueueFull() {
 		return
 	}
 	if r.isRestoreBetter() {

@@ -38,6 +38,7 @@ func (r *Replica) handleCertified(certified consensus.Certified) {
 	if certified.Certificate.Header.Height < r.log.NextHeight() {
 		return
 	}
+	r.rebuilder.recordCertified(certified)
 	if certified.Body == nil {
 		r.fetcher.SetHint(certified.Source)
 		return

@@ -83,6 +83,8 @@ type testNode struct {
 	interceptFileCall func(errorfs.Op) error
 	// dropsBatches and dropsDeliveries make the node send nothing on those lanes.
 	dropsBatches, dropsDeliveries bool
+	// interceptSend, if set, replaces each payload that the node sends.
+	interceptSend func(to protocol.PublicKey, lane peer.Lane, payload []byte) []byte
 	// sendDelay is added to the latency of each message that the node sends.
 	sendDelay time.Duration
 }
@@ -177,6 +179,9 @@ func (n *testNode) restartProcess() {
 func (n *testNode) Send(to protocol.PublicKey, _ protocol.PartitionID, lane peer.Lane, payload []byte) {
 	if lane == peer.LaneDelivery && n.faults.IsDeliveryHeld() && delivery.IsStreamMessage(payload) {
 		return
+	}
+	if n.interceptSend != nil {
+		payload = n.interceptSend(to, lane, payload)
 	}
 	if to == n.self && n.cluster.oneWayDelay > 0 {
 		n.HandleMessage(to, lane, payload)

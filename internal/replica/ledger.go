@@ -8,6 +8,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/engine/versions"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
+	"github.com/corvane-pay/cairn/internal/replica/drafts"
 )
 
 // openLedger opens the store's latest savepoint, which must exist, and starts to apply the log.
@@ -92,6 +93,7 @@ func (r *Replica) releaseLedger(cause error) {
 	r.config.Store.DiscardPrefetch()
 	clear(r.follower.decoded)
 	r.candidates.clear()
+	r.rebuilder.Store = drafts.Store{}
 	r.requests.validations, r.follower.isExecuting, r.proposal.isBuilding = nil, false, false
 	r.failCheckpointRequests(cause)
 	r.publishStatus()

@@ -50,6 +50,7 @@ func (r *Replica) runTask(task func()) {
 	if r.failure == nil {
 		r.followLeader()
 		r.proposeIfDue()
+		r.draftSender.sendAhead()
 		r.verifyAdmitted()
 		if r.config.SetUrgent != nil {
 			r.config.SetUrgent(r.leader.current == r.self || !r.isParticipating())

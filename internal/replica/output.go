@@ -8,7 +8,10 @@ import (
 	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/peer"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
+	"github.com/corvane-pay/cairn/internal/replica/drafts"
 )
+
+const maxQueuedDraftParts = 2 * drafts.MaxLagBatches
 
 // machineRequests is the part of the machine's output that needs the gate's state.
 type machineRequests struct {
@@ -17,6 +20,8 @@ type machineRequests struct {
 	validations []consensus.Validation
 	// signatureList is the latest one, or nil.
 	signatureList *consensus.SignatureList
+	// draftParts holds at most maxQueuedDraftParts.
+	draftParts []consensus.DraftPart
 }
 
 // processOutput acts on the machine's output: it persists, then sends. It uses only the voting state.
@@ -31,6 +36,9 @@ func (r *Replica) processOutput() {
 		return
 	}
 	r.timing.RecordEvents(output.Events...)
+	if output.ObservedProposal != nil {
+		r.config.Observer.ObserveProposal(r.config.Partition, output.ObservedProposal)
+	}
 	r.log.PersistThenSend(&output)
 	r.sendConsensusMessages(output.ImmediateMessages)
 	for _, key := range output.UnknownEpochFrom {
@@ -47,6 +55,8 @@ func (r *Replica) processOutput() {
 	certified := slices.Concat(r.requests.certified, output.Certified)
 	r.requests.certified = certified[max(0, len(certified)-maxBufferedBatches):]
 	r.requests.validations = append(r.requests.validations, output.Validate...)
+	parts := slices.Concat(r.requests.draftParts, output.DraftParts)
+	r.requests.draftParts = parts[max(0, len(parts)-maxQueuedDraftParts):]
 	r.requests.signatureList = cmp.Or(output.SignatureList, r.requests.signatureList)
 }
 
@@ -66,6 +76,10 @@ func (r *Replica) processRequest() bool {
 	switch {
 	case r.findVotingFailure() != nil:
 		r.stopPartition(r.findVotingFailure())
+	case len(requests.draftParts) > 0:
+		part := requests.draftParts[0]
+		requests.draftParts = slices.Delete(requests.draftParts, 0, 1)
+		r.rebuilder.handlePart(&part)
 	case len(requests.certified) > 0:
 		certified := requests.certified[0]
 		requests.certified = requests.certified[1:]
@@ -78,7 +92,7 @@ func (r *Replica) processRequest() bool {
 		requests.validations = slices.Delete(requests.validations, 0, 1)
 		r.queueValidation(validation)
 	default:
-		return r.finishValidation() || r.log.RunCallback() || r.appendBufferedBatches()
+		return r.finishValidation() || r.log.RunCallback() || r.appendBufferedBatches() || r.rebuilder.continueRebuild()
 	}
 	return true
 }

@@ -123,12 +123,8 @@ func (r *Replica) prepareBuild(height protocol.BatchHeight, round protocol.Round
 	var err error
 	input := r.selectInput(epoch, round, skipChain)
 	built.selection = input.Selection
-	operations, parentDuration := input.Operations, r.policy.LastDuration()
-	r.gate.Loop.Post(func() { // The build has started by then.
-		r.runVotingTask(func() { r.machine.SendSignatureList(r.gate.Now(), listSignatureChecks(operations), parentDuration) })
-	})
+	r.draftSender.announceInput(height, &input)
 	work = func() {
-		input.Nonce = protocol.DrawNonce(r.config.Rand)
 		built.execution, err = r.ledger.Build(input, header)
 		if err == nil {
 			header.SplitsChecks = r.options.Proposals.ShouldSplitChecks(len(built.execution.Authorizations()))
@@ -141,6 +137,7 @@ func (r *Replica) prepareBuild(height protocol.BatchHeight, round protocol.Round
 			r.machine.ResignLeadership()
 		}
 		if err == nil && r.canProposeAt(height, round) {
+			r.draftSender.confirmEvidence(evidence)
 			built.headerHash, err = r.machine.Propose(r.config.Loop.Now(), header, built.execution.Body().Encoded(), evidence)
 			r.candidates.addCandidate(built)
 		}
@@ -159,6 +156,7 @@ func (r *Replica) selectInput(epoch *protocol.EpochRecord, round protocol.Round,
 	operationLimit := max(reservedCost, costLimit-selection.CountItems()) / proposer.OperationCost
 	input := engine.BuildInput{
 		Timestamp:      max(protocol.NewTimestamp(now), parent.Timestamp, selection.MinimumTimestamp(), r.findResumeTimestamp(parent)),
+		Nonce:          protocol.DrawNonce(r.config.Rand),
 		Epoch:          epoch,
 		Operations:     r.mempool.SelectRequests(min(operationLimit, r.options.MaxBatchOperations), costLimit/operationShareDivisor, skipChain),
 		Selection:      selection,

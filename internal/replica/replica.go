@@ -52,6 +52,8 @@ type Replica struct {
 	admission   admissionCheck
 	signatures  signatureStage
 	candidates  candidateSet
+	draftSender draftSender
+	rebuilder   rebuilder
 	checkpoints checkpointRequests
 	retention   retentionState
 	space       spaceState
@@ -90,6 +92,7 @@ func New(config Config) (*Replica, error) {
 	}
 	r.options = &r.config.Options
 	r.drain.config, r.committeeCheck.config = &r.config, &r.config
+	r.draftSender.replica, r.rebuilder.replica = r, r
 	r.startup.storeLoop.Loop = config.Loop
 	r.policy = r.newPolicy()
 	r.recovery = newRecoveryMonitor(&r.config, &r.candidates, func() []*protocol.Certificate {

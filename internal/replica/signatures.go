@@ -27,8 +27,8 @@ type signatureStage struct {
 	verifier *protocol.Verifier
 	// onJobDone runs on the loop.
 	onJobDone func()
-	// early belongs to the latest signature list, until a validation takes it. validatedHeight is that of the latest validation.
-	early               *earlyJob
+	// early holds the job of each height until a validation takes it. validatedHeight is that of the latest validation.
+	early               map[protocol.BatchHeight]*earlyJob
 	validatedHeight     protocol.BatchHeight
 	forgedProposalCount uint64
 }
@@ -50,8 +50,8 @@ type signatureJob struct {
 type proposalSignatures struct {
 	early *earlyJob
 	late  signatureJob
-	// confirmedIndexes lists the early checks that the vote needs.
-	confirmedIndexes []int
+	// confirmed lists the early checks that the vote needs.
+	confirmed []earlyCheck
 	// listedCount is the number of early checks that are in the batch, whether or not the vote needs them.
 	listedCount int
 }
@@ -182,14 +182,14 @@ func (s *signatureStage) startLateJob(
 			continue
 		}
 		check := newSignatureCheck(request)
-		earlyIndex, isListed := signatures.early.findCheck(check)
+		early, isListed := signatures.early.findCheck(check)
 		if isListed {
 			signatures.listedCount++
 		}
 		switch {
 		case !isAssigned(check.Digest):
 		case isListed:
-			signatures.confirmedIndexes = append(signatures.confirmedIndexes, earlyIndex)
+			signatures.confirmed = append(signatures.confirmed, early)
 		case !isVerified(check):
 			signatures.late.checks = append(signatures.late.checks, check)
 		}
@@ -230,7 +230,7 @@ func (p *proposalSignatures) cancel() {
 }
 
 func (p *proposalSignatures) isDone() bool {
-	return p.late.isDone && (len(p.confirmedIndexes) == 0 || p.early.isDone)
+	return p.late.isDone && (len(p.confirmed) == 0 || p.early.isDone())
 }
 
 // hasUselessList reports that the early job has an invalid signature, or mostly ones that the batch lacks. It accepts a nil receiver.
@@ -238,13 +238,13 @@ func (p *proposalSignatures) hasUselessList() bool {
 	if p == nil || p.early == nil {
 		return false
 	}
-	return 2*p.listedCount < len(p.early.checks) || p.early.isDone && slices.Contains(p.early.results, ErrInvalidSignature)
+	return 2*p.listedCount < p.early.checkCount || p.early.hasInvalidSignature()
 }
 
 // findError returns the first failure among the signatures that the vote needs.
 func (p *proposalSignatures) findError() error {
-	for _, index := range p.confirmedIndexes {
-		if err := p.early.findError(index); err != nil {
+	for _, early := range p.confirmed {
+		if err := early.group.findError(early.index); err != nil {
 			return err
 		}
 	}

@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
 	"github.com/corvane-pay/cairn/internal/replica/timing"
@@ -49,8 +51,13 @@ func (r *Replica) prepareValidation(proposal consensus.Validation, arrivalTime t
 		r.runTask(func() { r.validateAgain(proposal) })
 		return nil, nil
 	}
-	r.policy.RecordProposal(r.gate.Now())
-	r.timing.Record(timing.ExecutionStarted, proposal.Header.Height)
+	var rebuilt engine.RebuiltBatch
+	if draft := r.rebuilder.FindBuilt(proposal.Header); draft != nil && bytes.Equal(draft.Rebuilt.GetExecution().Body().Encoded(), proposal.Body) {
+		rebuilt, arrivalTime = draft.Rebuilt, arrivalTime.Add(-draft.BuildDuration)
+	} else {
+		r.policy.RecordProposal(r.gate.Now())
+		r.timing.Record(timing.ExecutionStarted, proposal.Header.Height)
+	}
 	proposal.Prepared = proposal.Prepared || r.machine.IsPrepared(proposal.HeaderHash)
 	executed := &candidate{headerHash: proposal.HeaderHash, arrivalTime: arrivalTime}
 	executed.signatures = &proposalSignatures{early: r.signatures.takeEarlyJob(proposal.Header.Height)}
@@ -60,7 +67,7 @@ func (r *Replica) prepareValidation(proposal consensus.Validation, arrivalTime t
 	}
 	var missingSources []protocol.Hash
 	var err error
-	return func() { missingSources, err = r.executeProposal(proposal, executed) }, func() {
+	return func() { missingSources, err = r.executeProposal(proposal, rebuilt, executed) }, func() {
 		r.timing.Record(timing.Executed, proposal.Header.Height)
 		if err == nil && len(missingSources) > 0 && r.delivery == nil {
 			err = ErrNotReady
@@ -88,29 +95,20 @@ func (r *Replica) validateAgain(proposal consensus.Validation) {
 	}
 }
 
-// executeProposal runs outside the loop, and sets the execution of result and starts to check its signatures. The node may vote
-// for the batch if those signatures are valid, and the source headers in missingSources turn out to be certified.
-func (r *Replica) executeProposal(proposal consensus.Validation, result *candidate) (missingSources []protocol.Hash, err error) {
+// executeProposal runs outside the loop, and sets the execution of result and starts to check its signatures. The node may vote for the
+// batch if those signatures are valid, and the source headers in missingSources turn out to be certified. rebuilt is nil, or that batch.
+func (r *Replica) executeProposal(
+	proposal consensus.Validation, rebuilt engine.RebuiltBatch, result *candidate,
+) (missingSources []protocol.Hash, err error) {
 	header := proposal.Header
-	batch, err := r.decodeBatch(&protocol.Certificate{Header: *header}, proposal.Body)
-	if err != nil {
-		return nil, err
+	if rebuilt == nil {
+		result.execution, missingSources, err = r.executeBody(proposal)
+	} else if result.execution = rebuilt.GetExecution(); !proposal.Prepared {
+		missingSources, err = rebuilt.VerifyEvidence(header, proposal.Evidence)
 	}
-	if change := batch.Body.FindEpochChange(); change != nil {
-		if epoch := change.Certificate.Header.Epoch; epoch != header.Epoch {
-			return nil, fmt.Errorf("epoch change ends epoch %d, expected %d", epoch, header.Epoch)
-		}
-		if err := r.config.Verifier.AddEpochChange(change); err != nil {
-			return nil, err
-		}
-	}
-	if proposal.Prepared {
+	if err != nil || proposal.Prepared {
 		result.signatures.cancel()
 		result.signatures = nil
-		result.execution, err = r.ledger.Execute(header, batch.Body)
-		return nil, err
-	}
-	if result.execution, missingSources, err = r.ledger.ExecuteProposal(header, batch.Body, proposal.Evidence); err != nil {
 		return nil, err
 	}
 	for _, request := range result.execution.Authorizations() {
@@ -120,6 +118,28 @@ func (r *Replica) executeProposal(proposal consensus.Validation, result *candida
 	}
 	r.signatures.startLateJob(result.signatures, result.execution.Authorizations(), proposal.MustCheckSignature, r.mempool.IsSignatureVerified)
 	return missingSources, nil
+}
+
+// executeBody decodes and executes proposal, and checks its evidence unless it is prepared.
+func (r *Replica) executeBody(proposal consensus.Validation) (execution engine.Execution, missingSources []protocol.Hash, err error) {
+	header := proposal.Header
+	batch, err := r.decodeBatch(&protocol.Certificate{Header: *header}, proposal.Body)
+	if err != nil {
+		return nil, nil, err
+	}
+	if change := batch.Body.FindEpochChange(); change != nil {
+		if epoch := change.Certificate.Header.Epoch; epoch != header.Epoch {
+			return nil, nil, fmt.Errorf("epoch change ends epoch %d, expected %d", epoch, header.Epoch)
+		}
+		if err := r.config.Verifier.AddEpochChange(change); err != nil {
+			return nil, nil, err
+		}
+	}
+	if proposal.Prepared {
+		execution, err = r.ledger.Execute(header, batch.Body)
+		return execution, nil, err
+	}
+	return r.ledger.ExecuteProposal(header, batch.Body, proposal.Evidence)
 }
 
 // changesOtherEpoch reports a committee change that does not end epoch. A batch of epoch must not

@@ -19,6 +19,8 @@ type batchExecutor struct {
 	spare *partition.Execution
 	// streams is nil before StartStreams.
 	streams *streams
+	// scratchBatch is the memory in which a rebuilt body is checked.
+	scratchBatch v4.Batch
 }
 
 // execution implements engine.Execution.
@@ -83,8 +85,8 @@ func (b *batchExecutor) runExecution(run func(*partition.Execution) error) (*par
 	return result, nil
 }
 
-// Build implements engine.BatchExecutor.
-func (b *batchExecutor) Build(input engine.BuildInput, header *protocol.Header) (engine.Execution, error) {
+// convertInput also sets the fields of header that follow from input.
+func (b *batchExecutor) convertInput(input *engine.BuildInput, header *protocol.Header) *partition.Input {
 	state, selection := b.state, input.Selection.(*stream.Selection)
 	header.Network, header.Partition = state.network.ID, state.config.Partition
 	header.Epoch, header.Height = input.Epoch.Epoch, state.partition.Header().Height+1
@@ -99,6 +101,13 @@ func (b *batchExecutor) Build(input engine.BuildInput, header *protocol.Header) 
 	for _, arrival := range selection.Arrivals {
 		offered.Arrivals[arrival.Partition] = arrival.Messages
 	}
+	return offered
+}
+
+// Build implements engine.BatchExecutor.
+func (b *batchExecutor) Build(input engine.BuildInput, header *protocol.Header) (engine.Execution, error) {
+	state, selection := b.state, input.Selection.(*stream.Selection)
+	offered := b.convertInput(&input, header)
 	result, err := b.runExecution(func(e *partition.Execution) error { return state.partition.Build(e, header, offered) })
 	if err != nil {
 		return nil, err
@@ -132,16 +141,21 @@ func (b *batchExecutor) ExecuteProposal(
 	if err != nil {
 		return nil, nil, err
 	}
-	result, state := executed.(*execution).result, b.state
-	missing, err := result.Streams().VerifyEvidence(state.config.Verifier, state.partition.Header(), header, evidence)
+	result := executed.(*execution).result
+	missing, err := b.verifyEvidence(result, header, evidence)
 	if err != nil {
 		b.spare = result
-		if _, isMismatch := errors.AsType[*stream.MismatchError](err); isMismatch && b.streams != nil {
-			state.config.Loop.Post(func() { b.streams.RecordMismatch(err) })
-		}
 		return nil, nil, err
 	}
 	return executed, missing, nil
+}
+
+func (b *batchExecutor) verifyEvidence(result *partition.Execution, header *protocol.Header, evidence []byte) ([]protocol.Hash, error) {
+	missing, err := result.Streams().VerifyEvidence(b.state.config.Verifier, b.state.partition.Header(), header, evidence)
+	if _, isMismatch := errors.AsType[*stream.MismatchError](err); isMismatch && b.streams != nil {
+		b.state.config.Loop.Post(func() { b.streams.RecordMismatch(err) })
+	}
+	return missing, err
 }
 
 func (b *batchExecutor) executeBody(header *protocol.Header, offered engine.Body, isCertified bool) (engine.Execution, error) {

@@ -126,15 +126,19 @@ func (a *adversary) interceptOutgoing(sender *process, message envelope) {
 	case a.claimsPruned && a.isWithheldForPruningClaim(message):
 		s.checker.observeMessage(message)
 		return
-	case kind == wireProposal && a.twin != nil && (sender == a.twin) != isSecondSide,
+	case isProposing(kind) && a.twin != nil && (sender == a.twin) != isSecondSide,
 		kind == wireCommit && a.withholdsCommits && isSecondSide:
 		s.checker.observeMessage(message)
 		return
 	case (kind == wireVote || kind == wireTimeout) && a.withholdsVotes && message.to.isHonest(),
-		kind == wireProposal && a.withholdsProposals && isSecondSide:
+		isProposing(kind) && a.withholdsProposals && isSecondSide:
 		s.counters[eventMessageWithheld]++
 		s.checker.observeMessage(message)
 		return
+	case kind == wireDraft && a.chooseStreamRewrite(isSecondSide) != nil:
+		return
+	case kind == wireHeader && a.chooseStreamRewrite(isSecondSide) != nil:
+		message.payload = a.rewriteDraftedProposal(sender, message, a.chooseStreamRewrite(isSecondSide))
 	case kind == wireProposal && hasStreamProposal(message) && a.chooseStreamRewrite(isSecondSide) != nil:
 		message.payload = a.rewriteStreamProposal(message, a.chooseStreamRewrite(isSecondSide))
 	case kind == wireProposal && a.equivocates && isSecondSide:
@@ -156,9 +160,10 @@ func (a *adversary) interceptOutgoing(sender *process, message envelope) {
 
 // interceptIncoming reports whether the node's own process should get message.
 func (a *adversary) interceptIncoming(message envelope) bool {
-	s, kind := a.simulation, message.getConsensusKind()
+	s, expanded := a.simulation, a.simulation.expandHeader(message)
+	kind := expanded.getConsensusKind()
 	if a.sendsMalformed && kind == wireProposal && message.from.isHonest() {
-		if p, err := codec.Decode[proposal](message.payload[wireHeaderBytes:]); err == nil {
+		if p, err := codec.Decode[proposal](expanded.payload[wireHeaderBytes:]); err == nil {
 			a.sendMalformedMessages(p)
 		}
 	}
@@ -176,7 +181,7 @@ func (a *adversary) interceptIncoming(message envelope) bool {
 		a.sendMessage(message.from, message.partition, s.genesis.Certificate(message.partition).AppendTo(answer))
 		return false
 	case a.equivocates && kind == wireProposal:
-		if p, err := codec.Decode[proposal](message.payload[wireHeaderBytes:]); err == nil {
+		if p, err := codec.Decode[proposal](expanded.payload[wireHeaderBytes:]); err == nil {
 			for _, phase := range []protocol.Phase{protocol.PhasePrepare, protocol.PhaseCommit} {
 				a.sendMessage(message.from, message.partition, encodeConsensusMessage(wireVote, a.signVote(&p.header, p.round, phase)))
 			}

@@ -52,7 +52,7 @@ type lateProofRun struct {
 func (s *lateProofRun) isBlocked(message envelope, stage stallStage) bool {
 	switch kind := message.getConsensusKind(); {
 	case stage == stallProposals:
-		return kind == wireProposal
+		return isProposing(kind)
 	case kind != wireVote:
 		return stage == stallPrepareVotes && kind == wireTimeout && s.undecided != nil
 	}

@@ -91,6 +91,8 @@ type process struct {
 	host       *host.Host
 	stores     []*storage.PartitionStore
 	replicas   []*replica.Replica
+	// draftedProposals holds the latest proposal of each partition that was sent without its body.
+	draftedProposals map[protocol.PartitionID][]byte
 	// unavailableChains holds the chains that the replicas report as not running.
 	unavailableChains   map[protocol.ChainID]engine.ChainState
 	hadUnavailableChain bool

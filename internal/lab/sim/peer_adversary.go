@@ -52,7 +52,7 @@ func (a *adversary) isWithheldForPruningClaim(message envelope) bool {
 		}
 		a.latestCommits[message.partition] = message.payload[wireHeaderBytes:]
 	}
-	return message.to.isHonest() && (kind == wireCommit && !isVictim || (kind == wireProposal || kind == wireLock) && isVictim)
+	return message.to.isHonest() && (kind == wireCommit && !isVictim || (isProposing(kind) || kind == wireLock) && isVictim)
 }
 
 // answerAsPruned reports whether message asks for batches or snapshots, and is therefore handled.

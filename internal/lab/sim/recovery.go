@@ -118,6 +118,8 @@ func (s *simulation) collectCounters(p *process) {
 		s.counters["proposal with split checks"] += int(status.Consensus.Counters.SplitProposals)
 		s.counters["proposal through the tree"] += int(status.Consensus.Counters.TreeProposals)
 		s.counters["fallback from the tree"] += int(status.Consensus.Counters.TreeFallbacks)
+		s.counters["rebuilt proposal"] += int(status.Consensus.Counters.RebuiltProposals)
+		s.counters["failed rebuild"] += int(status.Consensus.Counters.FailedRebuilds)
 		s.counters["fetch of source certificates"] += int(status.Delivery.CertificateFetches)
 		s.counters["delivery retry with a batch proof"] += int(status.Delivery.BatchRetries)
 		s.counters["delivery retry with a checkpoint proof"] += int(status.Delivery.CheckpointRetries)

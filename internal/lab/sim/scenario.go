@@ -120,5 +120,10 @@ func drawOptions(random *rand.Rand) (options replica.Options, leaderTerm time.Du
 	options.Proposals.ListMinOperations, options.Proposals.ListMaxDurationPerOperation = 1, time.Minute
 	options.Proposals.SendTimePerKilobyte = drawElement(random, 0, time.Hour, 10*time.Millisecond)
 	options.Proposals.ForcesTree = options.Proposals.SendTimePerKilobyte == time.Hour
+	// Most scenarios draft every batch, and the others only the larger ones.
+	options.Proposals.DraftMinItems, options.Proposals.AheadMinOperations = 1, 1
+	if options.FetchBytes < 1<<20 && leaderTerm == time.Second {
+		options.Proposals.DraftMinItems = 8
+	}
 	return options, leaderTerm
 }

@@ -21,6 +21,8 @@ const (
 	wireTimeout     = 5
 	wireFenceQuery  = 8
 	wireFenceAnswer = 9
+	wireDraft       = 19
+	wireHeader      = 20
 )
 
 // getConsensusKind returns the kind of a consensus message, or 0 for any other message.
@@ -29,6 +31,11 @@ func (e *envelope) getConsensusKind() byte {
 		return 0
 	}
 	return e.payload[1]
+}
+
+// isProposing reports whether kind carries a proposal, or a part of one.
+func isProposing(kind byte) bool {
+	return kind == wireProposal || kind == wireDraft || kind == wireHeader
 }
 
 func encodeConsensusMessage(kind byte, content codec.Encoder) []byte {

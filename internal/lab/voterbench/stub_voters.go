@@ -99,6 +99,9 @@ func (s *stubVoters) deliverMessage(message envelope) {
 
 func (s *stubVoters) processOutput(key protocol.PublicKey) {
 	machine := s.machines[key]
+	if machine.FindAwaitedHeader() != nil {
+		machine.SupplyBody(s.now, nil, nil) // A stub accepts every body.
+	}
 	if headerHash, isPending := machine.FindPendingVote(); isPending {
 		machine.CastVote(s.now, headerHash, nil)
 	}

@@ -142,6 +142,21 @@ func (b *Batch) Encode(buffer []byte) {
 // Decode sets b to the encoded body of a batch of partition, which it then aliases, and
 // checks its structure. The error wraps protocol.ErrInvalidBody.
 func (b *Batch) Decode(parameters *protocol.Parameters, partition protocol.PartitionID, encoded []byte) error {
+	blockHashes := multihash.NewQueue(b.BlockHashes[:0])
+	err := b.decodeBody(parameters, partition, encoded, &blockHashes)
+	if b.BlockHashes = blockHashes.Finish(); err == nil {
+		b.computeRoots(encoded, b.BlockHashes)
+	}
+	return err
+}
+
+// DecodeWithoutHashes is Decode, except that it sets only b.Body.
+func (b *Batch) DecodeWithoutHashes(parameters *protocol.Parameters, partition protocol.PartitionID, encoded []byte) error {
+	return b.decodeBody(parameters, partition, encoded, nil)
+}
+
+// decodeBody adds each block to blockHashes, unless that is nil.
+func (b *Batch) decodeBody(parameters *protocol.Parameters, partition protocol.PartitionID, encoded []byte, blockHashes *multihash.Queue[Hash]) error {
 	if len(encoded) > protocol.MaxBodyBytes {
 		return fmt.Errorf("%w: it has %d bytes, expected at most %d", protocol.ErrInvalidBody, len(encoded), protocol.MaxBodyBytes)
 	}
@@ -151,7 +166,6 @@ func (b *Batch) Decode(parameters *protocol.Parameters, partition protocol.Parti
 	b.memory.subscribers.Reset()
 
 	reader := codec.NewReader(encoded)
-	blockHashes := multihash.NewQueue(b.BlockHashes[:0])
 	b.Acks = codec.ReadList[Ack](reader, parameters.PartitionCount)
 	b.Incoming = codec.ReadList[Range](reader, parameters.PartitionCount)
 	count := reader.ReadCount(protocol.MaxListItems)
@@ -159,18 +173,16 @@ func (b *Batch) Decode(parameters *protocol.Parameters, partition protocol.Parti
 	for ; count > 0 && reader.Err() == nil; count-- {
 		start := reader.Offset()
 		b.Blocks = append(b.Blocks, Block{})
-		if b.Blocks[len(b.Blocks)-1].decodeWithMemory(reader, &b.memory); reader.Err() == nil {
-			queueBlockHash(&blockHashes, reader.SliceFrom(start))
+		if b.Blocks[len(b.Blocks)-1].decodeWithMemory(reader, &b.memory); reader.Err() == nil && blockHashes != nil {
+			queueBlockHash(blockHashes, reader.SliceFrom(start))
 		}
 	}
 	b.Parked = codec.ReadList[Message](reader, protocol.MaxListItems)
 	b.Outgoing = codec.ReadList[Range](reader, parameters.PartitionCount)
 	b.EpochChange = codec.ReadOptional[protocol.EpochChange](reader)
-	b.BlockHashes = blockHashes.Finish()
 	if err := cmp.Or(reader.Finish(), b.checkOrder(parameters, partition)); err != nil {
 		return fmt.Errorf("%w: %w", protocol.ErrInvalidBody, err)
 	}
-	b.computeRoots(encoded, b.BlockHashes)
 	return nil
 }
 

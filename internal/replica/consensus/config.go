@@ -108,6 +108,12 @@ type ProposalOptions struct {
 	// ListMaxDurationPerOperation is the duration of the previous batch, per operation of this one, up to which a
 	// leader sends that list. Beyond it the signatures are a negligible part, and the links may be the limit.
 	ListMaxDurationPerOperation time.Duration
+	// DraftMinItems is the number of operations, messages and acks from which a leader sends the input of a
+	// batch in place of its body. With 0 it never does. See docs/internals/consensus.md#drafts.
+	DraftMinItems int
+	// AheadMinOperations is the number of waiting operations from which a leader sends them while the
+	// previous batch is voted on. With 0 every draft has one part.
+	AheadMinOperations int
 	// SendTimePerKilobyte is the CPU time that sending takes, inside and outside the process. From it and its spare cores a
 	// leader decides whether voters forward a proposal. With 0 it sends every copy. See docs/internals/consensus.md#the-tree.
 	SendTimePerKilobyte time.Duration
@@ -136,6 +142,7 @@ type ProposalOptions struct {
 func DefaultProposalOptions() ProposalOptions {
 	return ProposalOptions{
 		SplitMinOperations: 16, SplitSpareVoters: 1, ListMinOperations: 32, ListMaxDurationPerOperation: 400 * time.Microsecond,
+		DraftMinItems: 64, AheadMinOperations: 128,
 		SendTimePerKilobyte: 4 * time.Microsecond, ForwarderWait: 30 * time.Millisecond,
 		BroadcastRoundTripPerMember: time.Millisecond,
 	}

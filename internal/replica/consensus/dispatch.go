@@ -34,6 +34,8 @@ func (m *Machine) dispatchMessage(from protocol.PublicKey, received message, pay
 		m.voteTree.handleBundle(from, message)
 	case *signatureListMessage:
 		m.lists.handleList(from, message, m.ready)
+	case *draftMessage:
+		m.drafts.handlePart(from, message, m.ready)
 	case *bodyRequest:
 		m.candidates.handleBodyRequest(from, message)
 	case *bodyResponse:
@@ -92,6 +94,8 @@ func (m *Machine) handleRoundMessage(from protocol.PublicKey, received roundMess
 		return m.handleProposal(member, message, receiveTime)
 	case *voteMessage:
 		return m.recordVote(member, message)
+	case *headerMessage:
+		return m.handleHeader(member, message, receiveTime)
 	case *treeNotice:
 		if err := m.tree.recordNotice(member, message, receiveTime); err != nil {
 			return err

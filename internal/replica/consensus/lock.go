@@ -91,8 +91,7 @@ func (l *lockSet) isPrepared(headerHash protocol.Hash) bool {
 	return matches(l.lock) || slices.ContainsFunc(l.offered, matches)
 }
 
-// raiseLock takes the highest offered lock with a valid body, and requests a body
-// that is missing.
+// raiseLock takes the highest offered lock with a valid body.
 func (l *lockSet) raiseLock() {
 	l.candidates.loadLoggedBody(l.lock)
 	for _, offered := range l.offered {
@@ -108,8 +107,10 @@ func (l *lockSet) raiseLock() {
 			l.stateChanged = true
 		}
 	}
-	l.requestMissingBody()
 }
+
+// HasLock reports whether the node holds a lock at the current height.
+func (m *Machine) HasLock() bool { return m.locks.lock != nil }
 
 // GetCommitDuration returns the time from the arrival of the lock to that of the certificate at height.
 // It returns 0 unless that certificate is the highest, and the node has seen the lock of its round.

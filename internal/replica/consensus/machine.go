@@ -35,6 +35,7 @@ type Machine struct {
 	tree       proposalTree
 	voteTree   voteTree
 	lists      signatureLists
+	drafts     draftSet
 	reports    reportSet
 	leadership leadership
 	buffer     messageBuffer
@@ -105,6 +106,8 @@ func (m *Machine) connectParts() {
 	m.tree = proposalTree{view: shared, activity: &m.activity, reports: &m.reports, timeouts: &m.timeouts, positions: &m.positions, leadership: &m.leadership}
 	m.voteTree = voteTree{view: shared, activity: &m.activity, votes: &m.votes}
 	m.lists = signatureLists{view: shared, activity: &m.activity, tree: &m.tree, penaltyTimes: map[protocol.PublicKey]time.Time{}}
+	m.drafts = draftSet{view: shared, activity: &m.activity, reports: &m.reports, tree: &m.tree, lists: &m.lists}
+	m.drafts.progress = map[protocol.BatchHeight]*draftProgress{}
 	m.leadership = leadership{view: shared, activity: &m.activity, reports: &m.reports}
 	m.buffer = messageBuffer{view: shared}
 }
@@ -200,6 +203,10 @@ func (m *Machine) applyRules() {
 	}
 	if m.canSign() {
 		m.locks.raiseLock()
+		if !m.drafts.isRebuilding() {
+			m.locks.requestMissingBody()
+		}
+		m.drafts.checkDraftTimeout()
 		if m.fence.adoptLock() {
 			m.timer.progressTime = m.now
 		}
@@ -278,6 +285,7 @@ func (m *Machine) enterRound(certificate *timeoutCertificate) {
 	m.fence.startRound()
 	m.votes.startRound()
 	m.tree.startRound()
+	m.drafts.startRound()
 	m.voteTree.startRound()
 	m.leadership.startRound()
 	m.timer.setLeader(m.leader, int(m.position.Round) >= len(m.committee.keys))

@@ -30,6 +30,8 @@ const (
 	kindReportOverflow
 	kindSignatureList
 	kindGeneration
+	kindDraft
+	kindHeader
 )
 
 type message interface {
@@ -47,7 +49,7 @@ type roundMessage interface {
 
 // IsVotingMessage reports whether payload, which a Machine has output, is of use only to a member that can vote on its batch.
 func IsVotingMessage(payload []byte) bool {
-	return slices.Contains([]messageKind{kindSignatureList, kindProposal, kindTreeNotice, kindVote, kindLock}, messageKind(payload[1]))
+	return slices.Contains([]messageKind{kindSignatureList, kindDraft, kindHeader, kindProposal, kindTreeNotice, kindVote, kindLock}, messageKind(payload[1]))
 }
 
 // IsCertificateMessage reports whether such a payload is a commit certificate.
@@ -91,6 +93,10 @@ func newMessage(kind messageKind) message {
 		return &voteBundle{}
 	case kindSignatureList:
 		return &signatureListMessage{}
+	case kindDraft:
+		return &draftMessage{}
+	case kindHeader:
+		return &headerMessage{}
 	}
 	return nil
 }
@@ -110,8 +116,11 @@ func decodeMessage(payload []byte) (message, error) {
 	if err := reader.Finish(); err != nil {
 		return nil, fmt.Errorf("message kind %d: %w", kind, err)
 	}
-	if proposal, isProposal := decoded.(*proposalMessage); isProposal {
-		proposal.payload = payload
+	switch forwardable := decoded.(type) {
+	case *proposalMessage:
+		forwardable.payload = payload
+	case *draftMessage:
+		forwardable.payload = payload
 	}
 	return decoded, nil
 }

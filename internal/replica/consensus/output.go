@@ -32,6 +32,10 @@ type Output struct {
 	Conflicts []Conflict
 	// SignatureList, if set, holds owner signatures that the driver may check before their proposal arrives.
 	SignatureList *SignatureList
+	// DraftParts lists inputs from which the driver may build batches before their proposals arrive.
+	DraftParts []DraftPart
+	// ObservedProposal is the whole message of a proposal that was sent without its body, if Config.ObserveVotes is set.
+	ObservedProposal []byte
 	// Events lists the steps of batches that have ended.
 	Events []timing.Event
 }

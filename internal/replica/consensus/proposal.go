@@ -90,7 +90,11 @@ func (m *Machine) sendProposal(headerHash protocol.Hash, message *proposalMessag
 	m.proposalHash = headerHash
 	m.timer.recordProgress(m.now)
 	clear(m.candidates.transferTimes) // Each member may request each new proposal at once.
-	m.tree.disseminateProposal(message)
+	if m.drafts.hasCompleteDraft() {
+		m.drafts.sendHeader(message)
+	} else {
+		m.tree.disseminateProposal(message)
+	}
 	m.voteTree.recordProposal(message)
 }
 
@@ -136,8 +140,10 @@ func (m *Machine) handleProposal(member protocol.MemberIndex, message *proposalM
 		m.round.proposalErr = err
 		return err
 	}
+	if !m.drafts.isRebuilding() {
+		m.recordEvent(timing.Event{Kind: timing.ProposalReceived, Time: receiveTime})
+	}
 	m.proposalHash = headerHash
-	m.recordEvent(timing.Event{Kind: timing.ProposalReceived, Time: receiveTime})
 	m.votes.countEarlyVotes()
 	m.timer.recordProgress(m.now)
 	// A lock that is not above this node's own was not verified, and justifies nothing.

@@ -14,8 +14,8 @@ import (
 // cause work. See docs/internals/consensus.md#signature-lists.
 
 const (
-	// maxListedSignatures bounds the work that one list can cause.
-	maxListedSignatures = 4096
+	// MaxListedSignatures bounds the checks that the list or the draft of one height can cause.
+	MaxListedSignatures = 4096
 	// listPenalty is how long a node ignores the lists of a member that has sent a useless one.
 	listPenalty = 10 * time.Second
 )
@@ -61,7 +61,7 @@ func (m *signatureListMessage) appendSignedFields(buffer []byte) []byte {
 func (m *signatureListMessage) Decode(reader *codec.Reader) {
 	m.height = codec.ReadUnsigned[protocol.BatchHeight](reader)
 	m.splitsChecks = reader.ReadBool()
-	m.checks = codec.ReadListFunc(reader, maxListedSignatures, func(check *protocol.SignatureCheck) {
+	m.checks = codec.ReadListFunc(reader, MaxListedSignatures, func(check *protocol.SignatureCheck) {
 		reader.ReadFixed(check.Key[:])
 		reader.ReadFixed(check.Digest[:])
 		reader.ReadFixed(check.Signature[:])
@@ -92,7 +92,7 @@ func (m *Machine) SendSignatureList(now time.Time, checks []protocol.SignatureCh
 		return
 	}
 	splitsChecks := m.config.Proposals.ShouldSplitChecks(len(checks)) && m.canSplitChecks()
-	m.lists.sendLists(checks[:min(len(checks), maxListedSignatures)], splitsChecks)
+	m.lists.sendLists(checks[:min(len(checks), MaxListedSignatures)], splitsChecks)
 }
 
 func (o *ProposalOptions) isListUseful(operationCount int, parentDuration time.Duration) bool {
@@ -152,8 +152,20 @@ func (s *signatureLists) lacksSupport(member protocol.MemberIndex) bool {
 	return s.lacksCurrentWireVersion(s.committee.keys[member])
 }
 
-// handleList does not wait until the node has applied the parent batch. A node that lags further, or
-// whose vote no leader expects, will probably skip the batch's signatures, and so skips the list too.
+// predictShare returns this node's share of the leader's next batch, and whether to check it early. A node that lags
+// by more than the parent batch, or whose vote no leader expects, will probably skip those signatures.
+func (s *signatureLists) predictShare(splitsChecks, isReady bool) (share signatureShare, isUseful bool) {
+	isPenalized := s.now.Sub(s.penaltyTimes[s.getLeaderKey()]).Abs() < listPenalty
+	if isPenalized || !isReady || s.highest.Header.Height > s.position.Height || !s.activity.isOwnVoteExpected() {
+		return share, false
+	}
+	// The parent has the same active members and leader as most proposals.
+	predicted := s.highest.Header
+	predicted.SplitsChecks = splitsChecks
+	return s.computeSignatureShare(&predicted), true
+}
+
+// handleList does not wait until the node has applied the parent batch.
 func (s *signatureLists) handleList(from protocol.PublicKey, message *signatureListMessage, isReady bool) {
 	_, isFromMember := s.committee.record.FindMember(from)
 	if !isFromMember || !s.committee.isMember || s.getKnownPosition() != (Position{Height: message.height}) {
@@ -164,9 +176,8 @@ func (s *signatureLists) handleList(from protocol.PublicKey, message *signatureL
 		s.forwardedHeight = message.height
 		s.forwardList(message)
 	}
-	isPenalized := s.now.Sub(s.penaltyTimes[leader]).Abs() < listPenalty
-	isLagging := !isReady || message.height > s.position.Height+1
-	if message.height <= s.acceptedHeight || isPenalized || isLagging || !s.activity.isOwnVoteExpected() {
+	share, isUseful := s.predictShare(message.splitsChecks, isReady)
+	if message.height <= s.acceptedHeight || !isUseful {
 		return
 	}
 	if !message.isForHalf(protocol.GetMemberHalf(s.committee.self)) ||
@@ -174,10 +185,6 @@ func (s *signatureLists) handleList(from protocol.PublicKey, message *signatureL
 		return
 	}
 	s.acceptedHeight = message.height
-	// The parent has the same active members and leader as most proposals.
-	predicted := s.highest.Header
-	predicted.SplitsChecks = message.splitsChecks
-	share := s.computeSignatureShare(&predicted)
 	s.output.SignatureList = &SignatureList{
 		Height: message.height, Sender: leader,
 		Checks: slices.DeleteFunc(message.checks, func(check protocol.SignatureCheck) bool { return !share.containsOperation(check.Digest) }),

@@ -95,6 +95,10 @@ type Counters struct {
 	TreeProposals uint64
 	// TreeFallbacks counts the proposals that this node requested because a forwarder failed.
 	TreeFallbacks uint64
+	// DraftedProposals counts this node's proposals that it sent without their bodies.
+	DraftedProposals uint64
+	// RebuiltProposals and FailedRebuilds count such proposals whose complete draft has, or has not, given this node the body.
+	RebuiltProposals, FailedRebuilds uint64
 	// BodyRequests counts requests for the body of a locked batch.
 	BodyRequests uint64
 	// InvalidMessages counts the messages that HandleMessage rejected.

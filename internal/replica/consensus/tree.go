@@ -236,13 +236,18 @@ func (t *proposalTree) checkForwarderTimeout() {
 	if leaf.notice == nil || !t.awaitsForwarder() {
 		return
 	}
-	wait := t.config.Proposals.ForwarderWait
-	wait += wait * time.Duration(leaf.notice.payloadBytes) / forwarderWaitBytes
-	wait += forwarderWaitRoundTrips * t.getRoundTrip(leaf.notice.forwarder)
-	wait = max(wait, waitToCopyDelayRatio*t.typicalCopyDelay)
+	wait := t.computeForwarderWait(leaf.notice.payloadBytes, leaf.notice.forwarder)
 	if t.activity.isUnreachable(leaf.notice.forwarder) || t.isDue(leaf.noticeTime.Add(wait)) {
 		t.requestDirectProposal()
 	}
+}
+
+// computeForwarderWait returns how long a leaf waits for payloadBytes from a forwarder that is as distant as member.
+func (t *proposalTree) computeForwarderWait(payloadBytes uint32, member protocol.MemberIndex) time.Duration {
+	wait := t.config.Proposals.ForwarderWait
+	wait += wait * time.Duration(payloadBytes) / forwarderWaitBytes
+	wait += forwarderWaitRoundTrips * t.getRoundTrip(member)
+	return max(wait, waitToCopyDelayRatio*t.typicalCopyDelay)
 }
 
 func (t *proposalTree) awaitsForwarder() bool {

@@ -22,6 +22,8 @@ type Input struct {
 	Operations []Request
 	// Checkpoints lists chains to checkpoint beside those that are due.
 	Checkpoints []protocol.ChainID
+	// Plan, if set, replaces Checkpoints and those that are due.
+	Plan *CheckpointPlan
 	// Skip, if set, reports the chains that cannot get a quorum. They get no block, so their arrivals are parked.
 	Skip func(protocol.ChainID) bool
 	// StreamRoom is nil, or holds for each destination how many messages the inputs with several may still add. Such an input
@@ -113,6 +115,7 @@ type builder struct {
 	execution *Execution
 	input     *Input
 	limits    Limits
+	plan      *CheckpointPlan
 	batch     v4.Batch
 
 	candidates []candidate
@@ -141,6 +144,9 @@ func (b *byteBudget) admitItem(encodedBytes int) bool {
 func (b *builder) selectBody(e *Execution, input *Input) error {
 	b.execution, b.input = e, input
 	b.limits = input.Limits.fillDefaults()
+	if b.plan = input.Plan; b.plan == nil {
+		b.plan = e.partition.PlanCheckpoints(input, e.header.Timestamp)
+	}
 	b.blocks.streamRoom = append(b.blocks.streamRoom[:0], input.StreamRoom...)
 	body := &b.batch.Body
 	*body = v4.Body{Acks: input.Acks, Incoming: body.Incoming[:0], Blocks: body.Blocks[:0], Parked: body.Parked[:0], EpochChange: input.EpochChange}
@@ -167,7 +173,7 @@ func (b *builder) selectBody(e *Execution, input *Input) error {
 
 // isSkipped reports whether chain gets no block.
 func (b *builder) isSkipped(chain protocol.ChainID) bool {
-	return b.execution.partition.chains.checkAvailable(chain) != nil || b.input.Skip != nil && b.input.Skip(chain)
+	return b.execution.partition.isSkipped(b.input, chain)
 }
 
 func (b *builder) addMessage(kind candidateKind, message *v4.Message) {
@@ -247,15 +253,11 @@ func (b *builder) addCheckpoints() {
 	if b.execution.partition.hasUnexplainedGap() {
 		return
 	}
-	end := len(b.candidates) + b.limits.Checkpoints
-	addCheckpoint := func(chain protocol.ChainID) bool {
-		if len(b.candidates) < end && b.isOwnChain(chain) && !b.isSkipped(chain) {
+	for _, chain := range b.plan.Chains {
+		if b.isOwnChain(chain) {
 			b.candidates = append(b.candidates, candidate{chain: chain, kind: candidateCheckpoint})
 		}
-		return len(b.candidates) < end
 	}
-	b.execution.partition.schedule.iterateDue(b.execution.header.Timestamp)(addCheckpoint)
-	slices.Values(b.input.Checkpoints)(addCheckpoint)
 }
 
 // selectBlocks starts at a chain that varies with the height, so that a lasting shortage of room starves no range of IDs.

@@ -109,11 +109,11 @@ func (s *checkpointSchedule) iterateDue(now protocol.Timestamp) iter.Seq[protoco
 
 // prefersCheckpoint reports whether the block that follows row at time now should be a checkpoint. That
 // costs a flag, and saves a whole block if the chain is soon due, or is too quiet to get another input by then.
-func (s *checkpointSchedule) prefersCheckpoint(row *v4.Row, now protocol.Timestamp) bool {
+func (s *checkpointSchedule) prefersCheckpoint(row *v4.Row, now protocol.Timestamp, plan *CheckpointPlan) bool {
 	if position, found := s.uncovered.findChain(row.Chain); found {
 		return position.time.Add(s.interval*2/3) <= now
 	}
-	return row.BatchHeight <= s.older.height
+	return row.BatchHeight <= plan.QuietHeight
 }
 
 // chainQueue is a FIFO queue of distinct chains, with removal in constant time. The zero chainQueue is empty.

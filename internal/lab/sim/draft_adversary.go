@@ -1,0 +1,68 @@
+package sim
+
+import (
+	"github.com/corvane-pay/cairn/internal/engine"
+	"github.com/corvane-pay/cairn/internal/peer"
+	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/replica/drafts"
+)
+
+const eventForgedDraft = "Byzantine draft"
+
+// ObserveProposal shows the checker a body that the network does not carry, and keeps it for the adversary.
+func (p *process) ObserveProposal(partition protocol.PartitionID, payload []byte) {
+	p.simulation.checker.observeMessage(envelope{p.node, p.node, partition, peer.LaneConsensus, payload})
+	if p.draftedProposals == nil {
+		p.draftedProposals = map[protocol.PartitionID][]byte{}
+	}
+	p.draftedProposals[partition] = payload
+}
+
+// expandHeader returns the whole proposal for which a header message stands, or else message.
+func (s *simulation) expandHeader(message envelope) envelope {
+	if message.getConsensusKind() != wireHeader {
+		return message
+	}
+	var header protocol.Header
+	header.Decode(codec.NewReader(message.payload[wireHeaderBytes:]))
+	if known := s.checker.proposals[header.ComputeHash()]; known != nil {
+		message.payload = encodeConsensusMessage(wireProposal, known)
+	}
+	return message
+}
+
+// rewriteDraftedProposal replaces a header message. At even heights it sends the altered input as a draft, with its operations
+// in a part of their own, and returns the altered header. Otherwise it returns the whole altered proposal.
+func (a *adversary) rewriteDraftedProposal(sender *process, message envelope, alterProposal func(*streamProposal)) []byte {
+	s := a.simulation
+	message.payload = sender.draftedProposals[message.partition]
+	var altered *streamProposal
+	payload := a.rewriteStreamProposal(message, func(p *streamProposal) {
+		alterProposal(p)
+		altered = p
+	})
+	if altered == nil || altered.input == nil || altered.input.EpochChange != nil || altered.header.Height%2 == 1 {
+		return payload
+	}
+	s.counters[eventForgedDraft]++
+	sendPart := func(height protocol.BatchHeight, index int, content []byte, isLast bool) bool {
+		encoded := append(codec.AppendUvarint([]byte{wireVersion, wireDraft}, height), byte(index))
+		encoded = codec.AppendCount(codec.AppendBool(codec.AppendBool(encoded, isLast), altered.header.SplitsChecks), 0)
+		a.sendMessage(message.to, message.partition, append(codec.AppendBytes(encoded, content), make([]byte, len(protocol.Signature{}))...))
+		return true
+	}
+	operations, height := altered.input.Operations, altered.header.Height
+	for index := range operations {
+		operations[index].Digest = operations[index].Operation.ComputeDigest(s.network.ID)
+	}
+	var writer drafts.Writer
+	writer.StartHeight(height, make([]engine.Request, len(operations)))
+	writer.SendAhead(operations, sendPart)
+	writer.SendLast(height, operations, altered.shadow.AppendDraft(nil, &altered.header, altered.input), altered.evidence, sendPart)
+
+	message.payload = payload
+	s.checker.observeMessage(message)
+	const draftBytes = 0
+	return append(altered.header.AppendTo([]byte{wireVersion, wireHeader}), draftBytes)
+}
