@@ -53,6 +53,7 @@ An entry without a note applies to every protocol version. The code of versions 
 | [A leadership that Byzantine members cannot keep](leader-cycles.md) | From version 2 |
 | [Choosing leaders that are not slow](leader-choice.md) | Extended by [slow-leaders](slow-leaders.md) |
 | [Slow leaders, and the slowest members of a bare quorum](slow-leaders.md) | |
+| [A slow leader excused its successor](slow-successors.md) | |
 | [Leaders that slow each other](leaders-that-slow-each-other.md) | |
 | [A leader does not collect garbage](leaders-and-collections.md) | |
 | [The leader's cost on small machines](leader-cost.md) | |

@@ -13,17 +13,9 @@ type leaderSpeed struct {
 	ownBatchCount int
 	// excessDuration sums what those took beyond their tolerated durations. Faster batches lower it, down to 0.
 	excessDuration time.Duration
-	// unmatchedDuration sums the own batches that were much slower than those of other leaders, and too large to compare with them. Other batches lower it.
-	unmatchedDuration time.Duration
 }
 
-// maxUnmatchedDuration bounds how long a leader explains slow batches by their size.
-const maxUnmatchedDuration = time.Second
-
-func (s *leaderSpeed) startTerm() {
-	s.ownBatchCount, s.excessDuration = 0, 0
-	s.unmatchedDuration = 0
-}
+func (s *leaderSpeed) startTerm() { s.ownBatchCount, s.excessDuration = 0, 0 }
 
 // recordOtherBatch follows a slowdown of the whole committee within a few short terms.
 func (s *leaderSpeed) recordOtherBatch(cost int, duration, targetDuration time.Duration) {
@@ -54,17 +46,4 @@ func (s *leaderSpeed) recordOwnBatch(duration, expectedDuration time.Duration) (
 	}
 	s.excessDuration = max(s.excessDuration+duration-toleratedDuration, 0)
 	return s.excessDuration > toleratedDuration
-}
-
-// recordUnmatchedBatch follows recordOwnBatch, and reports that the node should hand over to get a comparison. After a rise in
-// load, the earlier leaders' batches do not show whether its own are large because it is slow. Its successor has that comparison.
-func (s *leaderSpeed) recordUnmatchedBatch(duration, minDuration time.Duration, needsComparison bool) (shouldHandOver bool) {
-	if s.ownBatchCount <= handoverBatches {
-		return false
-	}
-	if !needsComparison || duration <= 2*max(s.typicalDuration, s.predecessorDuration, minDuration) {
-		duration = -duration
-	}
-	s.unmatchedDuration = max(s.unmatchedDuration+duration, 0)
-	return s.unmatchedDuration > maxUnmatchedDuration
 }

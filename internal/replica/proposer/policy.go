@@ -51,6 +51,7 @@ type Policy struct {
 	pacer  batchPacer
 	sizer  batchSizer
 	speed  leaderSpeed
+	terms  termHistory
 
 	proposalTime, applyTime, progressTime time.Time
 	// handoverEnd is the earliest time of the leader's first proposal in round 0.
@@ -74,6 +75,7 @@ func (p *Policy) RecordProposal(now time.Time) {
 func (p *Policy) RecordLeaderChange(now time.Time) {
 	p.progressTime, p.handoverEnd = now, now.Add(p.config.chooseInterval()/handoverDivisor)
 	p.speed.startTerm()
+	p.terms.startTerm()
 }
 
 // RecordFailover notes a batch of a round above 0. The payments that the round change has delayed then wait for no token.
@@ -153,6 +155,7 @@ func (p *Policy) RecordBatch(now time.Time, batch AppliedBatch) (totalDuration t
 	if p.wasFull || batch.Lag > timeout/2 {
 		p.progressTime = now
 	}
+	p.terms.recordBatch(totalDuration)
 	if !batch.IsOwnProposal {
 		p.speed.recordOtherBatch(cost, totalDuration, p.GetTargetDuration())
 		return totalDuration, false
@@ -161,8 +164,8 @@ func (p *Policy) RecordBatch(now time.Time, batch AppliedBatch) (totalDuration t
 	expectedDuration := p.speed.estimateDuration(cost, minDuration, p.GetTargetDuration())
 	duration -= batch.MarginOverrun
 	// In a bare quorum the slowest member sets the duration, under any leader.
-	needsComparison := expectedDuration >= p.GetTargetDuration() && batch.HasSpareVoters
-	return totalDuration, p.speed.recordOwnBatch(duration, expectedDuration) || p.speed.recordUnmatchedBatch(duration, minDuration, needsComparison)
+	isBehindBestTerm := batch.HasSpareVoters && p.terms.judgeOwnBatch(duration, minDuration)
+	return totalDuration, p.speed.recordOwnBatch(duration, expectedDuration) || isBehindBestTerm
 }
 
 // IsLeaderCensoring reports whether batches have omitted work for the censorship timeout

@@ -1,0 +1,57 @@
+package proposer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/corvane-pay/cairn/internal/engine"
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+const batchesPerTerm = 100
+
+// termDriver feeds one node's Policy the batches of a constant load.
+type termDriver struct {
+	policy *Policy
+	now    time.Time
+}
+
+func newTermDriver() *termDriver {
+	return &termDriver{NewPolicy(Config{RoundTimeout: 500 * time.Millisecond, CensorshipTimeout: 3 * time.Second}), time.UnixMilli(1)}
+}
+
+// runTerm returns the number of batches, at most maxCount, after which the node would hand over.
+func (d *termDriver) runTerm(isOwn bool, maxCount int, duration time.Duration) (batchCount int) {
+	d.policy.RecordLeaderChange(d.now)
+	for isSlow := false; !isSlow && batchCount < maxCount; batchCount++ {
+		certificate := &protocol.Certificate{Header: protocol.Header{Timestamp: protocol.NewTimestamp(d.now)}}
+		d.policy.RecordProposal(d.now)
+		d.now = d.now.Add(duration)
+		_, isSlow = d.policy.RecordBatch(d.now, AppliedBatch{
+			Certificate: certificate, Counts: engine.BodyCounts{Operations: int(duration / (80 * time.Microsecond))}, IsOwnProposal: isOwn, HasSpareVoters: true,
+		})
+	}
+	return batchCount
+}
+
+func TestLeaderThatHasResignedDoesNotExcuseASlowSuccessor(t *testing.T) {
+	d := newTermDriver()
+	d.runTerm(false, batchesPerTerm, 50*time.Millisecond)
+	d.runTerm(false, 6, 200*time.Millisecond)
+
+	require.Equal(t, handoverBatches+4, d.runTerm(true, batchesPerTerm, 150*time.Millisecond))
+}
+
+func TestSlowdownOfEveryLeaderCausesFewHandovers(t *testing.T) {
+	d := newTermDriver()
+	d.runTerm(false, batchesPerTerm, 50*time.Millisecond)
+	d.runTerm(false, 6, 150*time.Millisecond)
+	handoverCount := 1
+
+	for d.runTerm(true, batchesPerTerm, 150*time.Millisecond) < batchesPerTerm {
+		handoverCount++
+		require.LessOrEqual(t, handoverCount, comparedTermCount)
+	}
+}
