@@ -120,7 +120,7 @@ linters:
           deny:
             - *other-packages
         storage-and-transport:
-          files: ["**/internal/{ledger/genesis,peer,storage,storage/history,storage/historystore}/*.go", "!$test"]
+          files: ["**/internal/{ledger/genesis,peer,storage,storage/columnzip,storage/history,storage/historystore}/*.go", "!$test"]
           list-mode: lax
           allow:
             - github.com/corvane-pay/cairn/internal/ledger/v4/
@@ -132,6 +132,7 @@ linters:
             - github.com/corvane-pay/cairn/internal/ledger/chain$
             - github.com/corvane-pay/cairn/internal/fault$
             - github.com/corvane-pay/cairn/internal/storage$
+            - github.com/corvane-pay/cairn/internal/storage/columnzip$
           deny:
             - *other-packages
         replica-components:
@@ -250,6 +251,7 @@ linters:
             - github.com/corvane-pay/cairn/internal/node/budget$
             - github.com/corvane-pay/cairn/internal/clientlib/apiconv$
             - github.com/corvane-pay/cairn/internal/async$
+            - github.com/corvane-pay/cairn/internal/cpucache$
             - github.com/corvane-pay/cairn/internal/replica/consensus$
             - github.com/corvane-pay/cairn/internal/storage/history$
             - github.com/corvane-pay/cairn/internal/clientlib/nodepool$
@@ -360,7 +362,7 @@ linters:
             - "!**/internal/storage/savepoint/*.go"
             - "!**/internal/{ledger/chain,replica/consensus}/*.go"
             - "!**/internal/{clientlib/apitls,fault,lab/loadhistory,node/access,node/admin,node/budget,node/config,node/health,node/resources,node/trace,ops/netdir,ops/table}/*.go"
-            - "!**/internal/{ledger/genesis,peer,storage,storage/history,storage/historystore}/*.go"
+            - "!**/internal/{ledger/genesis,peer,storage,storage/columnzip,storage/history,storage/historystore}/*.go"
             - "!**/internal/{ledger,replica/delivery,replica/sources,replica/statesync}/*.go"
             - "!**/internal/replica/streaming/*.go"
             - "!**/internal/engine/*/**.go"

@@ -162,8 +162,8 @@ func (b *blockSearch) prepareRead(height protocol.BatchHeight) error {
 	return b.slot.renewSlot(b.reader.Context)
 }
 
-// scanPeriod looks for an entry that matches, unless the block has been found.
-func (b *blockSearch) scanPeriod(from, to protocol.Timestamp, matches func(*history.Entry) bool) error {
+// scanPeriod looks for an entry that matches, in a block that confirms it, unless the block has been found.
+func (b *blockSearch) scanPeriod(from, to protocol.Timestamp, matches func(*history.Entry) bool, confirms func(*protocol.Block) bool) error {
 	if b.found != nil {
 		return nil
 	}
@@ -176,6 +176,10 @@ func (b *blockSearch) scanPeriod(from, to protocol.Timestamp, matches func(*hist
 			return true
 		}
 		b.found, readErr = b.partition.readBlock(entry.BatchHeight, b.current.ID(), entry.BlockHeight)
+		if readErr == nil && confirms != nil && !confirms(b.found.Block) {
+			b.found = nil
+			return true
+		}
 		return false
 	})
 	return cmp.Or(err, readErr)
@@ -195,8 +199,8 @@ func (b *blockSearch) findOperation(id protocol.OperationID, network *protocol.N
 			return entry.Direction.IsOrigin() && entry.Message.OperationID == id
 		}
 		// An operation executes before its ID's timestamp only if the caller's clock is ahead.
-		if err = b.scanPeriod(id.Timestamp().Add(-usualClockSkew), expiry+1, matches); err == nil {
-			err = b.scanPeriod(id.Timestamp().Add(-network.OperationTTL), id.Timestamp(), matches)
+		if err = b.scanPeriod(id.Timestamp().Add(-usualClockSkew), expiry+1, matches, nil); err == nil {
+			err = b.scanPeriod(id.Timestamp().Add(-network.OperationTTL), id.Timestamp(), matches, nil)
 		}
 	}
 	if err == nil && b.found == nil && now > expiry {
@@ -242,7 +246,9 @@ func (b *blockSearch) findMessage(hop receipt.PendingHop, recent *fingerprintRin
 		}
 		end = convertedAt + 1 // The sequence may be that of a channel, and every channel was drained.
 	}
-	matches := func(message protocol.Message) bool { return message.IsPayment() && receipt.GetHop(&message) == hop.Hop }
+	hasConsumed := func(block *protocol.Block) bool {
+		return slices.ContainsFunc(block.Consumed, func(message protocol.Message) bool { return message.IsPayment() && receipt.GetHop(&message) == hop.Hop })
+	}
 	for height := range recent.iterateCandidates(hop, b.reader.LastHeight) {
 		if err := b.prepareRead(height); err != nil {
 			return err
@@ -251,12 +257,12 @@ func (b *blockSearch) findMessage(hop receipt.PendingHop, recent *fingerprintRin
 		if err != nil {
 			return err
 		}
-		if len(blocks) > 0 && slices.ContainsFunc(blocks[0].Block.Consumed, matches) {
+		if len(blocks) > 0 && hasConsumed(blocks[0].Block) {
 			b.found = blocks[0]
 			return nil
 		}
 	}
 	return b.scanPeriod(hop.SentAt, end, func(entry *history.Entry) bool {
-		return entry.Direction == history.Incoming && matches(entry.Message)
-	})
+		return entry.Direction == history.Incoming && entry.Message.Sender == hop.Sender && entry.Message.Sequence == history.TruncateSequence(hop.Sequence)
+	}, hasConsumed)
 }

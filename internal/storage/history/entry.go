@@ -30,7 +30,17 @@ type Entry struct {
 	BlockHeight protocol.BlockHeight
 	Direction   Direction
 	Event       protocol.Event
-	Message     protocol.Message
+	// Message.Sequence is TruncateSequence of the real one in an Incoming entry, and 0 in any other.
+	Message protocol.Message
+}
+
+// TruncateSequence returns the part of a sequence that an Entry holds. A search confirms a match in the block.
+func TruncateSequence(sequence protocol.Sequence) protocol.Sequence { return sequence % (1 << 14) }
+
+func (e *Entry) truncateSequence() {
+	if e.Message.Sequence = TruncateSequence(e.Message.Sequence); e.Direction != Incoming {
+		e.Message.Sequence = 0
+	}
 }
 
 // flagEvent is set beside the encoded Direction of an entry that has an Event.
@@ -114,6 +124,7 @@ func visitBlockEntries(header *protocol.Header, block *protocol.Block, entry *En
 	for direction, messages := range [...][]protocol.Message{Incoming: block.Consumed, Outgoing: block.Outgoing[:split], Paid: block.Outgoing[split:]} {
 		entry.Direction = Direction(direction)
 		for _, entry.Message = range messages {
+			entry.truncateSequence()
 			if entry.Message.IsPayment() && !visit(entry) {
 				return
 			}

@@ -2,12 +2,14 @@ package history
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"sort"
 	"sync/atomic"
 
@@ -18,7 +20,9 @@ import (
 // An index file is its pages in chain order, a footer, and a trailer. The footer has the hash of each page.
 // The trailer is the writer's key, its signature of the footer, the footer's length and fileMagic.
 const (
-	fileMagic    = "cairn index 3\n"
+	fileMagic = "cairn index 4\n"
+	// format3Magic ends the files of 0e0bb7a, which are still read.
+	format3Magic = "cairn index 3\n"
 	trailerBytes = len(protocol.PublicKey{}) + len(protocol.Signature{}) + 4 + len(fileMagic)
 	// fileNameFormat holds the first and the last height, their timestamps, and the extension.
 	fileNameFormat                 = "%012d-%012d-%013d-%013d.%s"
@@ -91,19 +95,43 @@ type footer struct {
 	// origin is the first batch of the cumulative totals. A part lists every chain with an entry since then. A window has 0.
 	origin protocol.BatchHeight
 	pages  []pageRef
-	// referenceTables ascends by chain. The files of 0e0bb7a end before it.
+	// batchTimes is the result of encodeTimestamps. A footer of format 3 ends before it.
+	batchTimes []byte
+	// referenceTables ascends by chain.
 	referenceTables []referenceTable
 }
 
 func (f *footer) AppendTo(buffer []byte) []byte {
-	return codec.AppendList(codec.AppendList(codec.AppendUvarint(buffer, f.origin), f.pages), f.referenceTables)
+	buffer = codec.AppendList(codec.AppendUvarint(buffer, f.origin), f.pages)
+	return codec.AppendList(codec.AppendBytes(buffer, f.batchTimes), f.referenceTables)
 }
 
 func (f *footer) Decode(reader *codec.Reader) {
 	f.origin, f.pages = protocol.BatchHeight(reader.ReadUvarint()), codec.ReadList[pageRef](reader, math.MaxInt32)
 	if reader.Remaining() > 0 {
+		f.batchTimes = bytes.Clone(reader.ReadBytes(maxFooterBytes))
 		f.referenceTables = codec.ReadList[referenceTable](reader, math.MaxInt32)
 	}
+}
+
+// encodeTimestamps returns the distance of each of timestamps from the previous one. A batch without a row has 0, and gets the distance 0.
+func (s *span) encodeTimestamps(timestamps []protocol.Timestamp) (encoded []byte) {
+	previous := s.firstTimestamp
+	for _, timestamp := range timestamps {
+		timestamp = cmp.Or(timestamp, previous)
+		encoded, previous = codec.AppendUvarint(encoded, uint64(timestamp-previous)), timestamp
+	}
+	return encoded
+}
+
+// decodeTimestamps returns nil for an empty encoding.
+func (s *span) decodeTimestamps(encoded []byte) (timestamps []protocol.Timestamp) {
+	timestamps = slices.Grow(timestamps, len(encoded))
+	for reader, timestamp := codec.NewReader(encoded), s.firstTimestamp; reader.Remaining() > 0 && reader.Err() == nil; {
+		timestamp += protocol.Timestamp(reader.ReadUvarint())
+		timestamps = append(timestamps, timestamp)
+	}
+	return timestamps
 }
 
 // findPage returns the first page that can hold a row of chain at or after from.
@@ -115,8 +143,8 @@ func (f *footer) findPage(chain protocol.ChainID, from protocol.Timestamp) int {
 }
 
 // computeFooterDigest binds a footer to its network, its partition and the name of its file.
-func (x *Index) computeFooterDigest(file *indexFile, encodedFooter []byte) protocol.Hash {
-	prefix := fmt.Appendf(nil, "%s%s %d %s\n", fileMagic, x.config.Verifier.Network().ID, x.config.Partition, file.formatName())
+func (x *Index) computeFooterDigest(magic string, file *indexFile, encodedFooter []byte) protocol.Hash {
+	prefix := fmt.Appendf(nil, "%s%s %d %s\n", magic, x.config.Verifier.Network().ID, x.config.Partition, file.formatName())
 	return sha256.Sum256(append(prefix, encodedFooter...))
 }
 
@@ -132,11 +160,16 @@ type fileWriter struct {
 	pageWeight int
 	change     protocol.Amount
 	references referenceCollector
+	// timestamps has an element for each batch of the file.
+	timestamps []protocol.Timestamp
 }
 
 func newFileWriter(file *indexFile, output io.Writer, origin protocol.BatchHeight) *fileWriter {
 	const bufferBytes = 256 << 10
-	return &fileWriter{file: file, output: bufio.NewWriterSize(output, bufferBytes), footer: footer{origin: origin}, encoder: pageEncoder{previous: file.getBaseEntry()}}
+	return &fileWriter{
+		file: file, output: bufio.NewWriterSize(output, bufferBytes), footer: footer{origin: origin},
+		encoder: pageEncoder{previous: file.getBaseEntry()}, timestamps: make([]protocol.Timestamp, file.Last+1-file.First),
+	}
 }
 
 func (w *fileWriter) addWeight(chain protocol.ChainID, timestamp protocol.Timestamp) {
@@ -153,6 +186,7 @@ func (w *fileWriter) addRow(chain protocol.ChainID, entry *Entry) {
 	w.addWeight(chain, entry.Timestamp)
 	w.encoder.addRow(entry)
 	w.references.addRow(len(w.footer.pages), w.change, entry.Message.Data)
+	w.timestamps[entry.BatchHeight-w.file.First] = entry.Timestamp
 	w.change += entry.ComputeBalanceChange()
 }
 
@@ -183,8 +217,9 @@ func (w *fileWriter) finishFile(x *Index) error {
 	if w.pageWeight > 0 {
 		w.finishPage()
 	}
+	w.footer.batchTimes = w.file.encodeTimestamps(w.timestamps)
 	encoded := codec.Encode(&w.footer)
-	key, signature, footerBytes := x.config.Signer.PublicKey(), x.config.Signer.Sign(x.computeFooterDigest(w.file, encoded)), len(encoded)
+	key, signature, footerBytes := x.config.Signer.PublicKey(), x.config.Signer.Sign(x.computeFooterDigest(fileMagic, w.file, encoded)), len(encoded)
 	encoded = binary.BigEndian.AppendUint32(append(append(encoded, key[:]...), signature[:]...), uint32(footerBytes))
 	_, _ = w.output.Write(append(encoded, fileMagic...))
 	return w.output.Flush()

@@ -1,7 +1,6 @@
 package history
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -70,7 +69,8 @@ func (x *Index) readFooter(file *indexFile, read rangeReader) (*footer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(tail) < trailerBytes || !bytes.HasSuffix(tail, []byte(fileMagic)) {
+	magic := string(tail[max(0, len(tail)-len(fileMagic)):])
+	if len(tail) < trailerBytes || magic != fileMagic && magic != format3Magic {
 		return nil, fmt.Errorf("%w: it does not end with %q", errInvalidFile, fileMagic)
 	}
 	trailer := tail[len(tail)-trailerBytes:]
@@ -87,7 +87,7 @@ func (x *Index) readFooter(file *indexFile, read rangeReader) (*footer, error) {
 		return nil, fmt.Errorf("%w: its writer %s is not a known archive", errInvalidFile, key)
 	}
 	decoded, err := codec.Decode[footer](encoded)
-	if err != nil || !x.config.Verifier.Scheme().Verify(key, x.computeFooterDigest(file, encoded), signature) {
+	if err != nil || !x.config.Verifier.Scheme().Verify(key, x.computeFooterDigest(magic, file, encoded), signature) {
 		return nil, fmt.Errorf("%w: its footer does not match its signature or its name", errInvalidFile)
 	}
 	return decoded, nil
@@ -131,13 +131,13 @@ func readVerifiedRange(read rangeReader, ref *pageRef) ([]byte, error) {
 	return content, err
 }
 
-func (x *Index) loadPage(ctx context.Context, file *indexFile, ref *pageRef) (*pageDecoder, error) {
+func (x *Index) loadPage(ctx context.Context, file *indexFile, ref *pageRef, timestamps []protocol.Timestamp) (*pageDecoder, error) {
 	return readCopies(ctx, x, file, func(read rangeReader) (*pageDecoder, error) {
 		page, err := readVerifiedRange(read, ref)
 		if err != nil {
 			return nil, err
 		}
-		return newPageDecoder(page, file.getBaseEntry())
+		return newPageDecoder(page, file.getBaseEntry(), timestamps)
 	})
 }
 
@@ -146,9 +146,10 @@ type fileCursor struct {
 	index *Index
 	file  *indexFile
 	// pages holds the unread pages. decoder is at the current run, or nil at the end.
-	pages   []pageRef
-	decoder *pageDecoder
-	origin  protocol.BatchHeight
+	pages      []pageRef
+	decoder    *pageDecoder
+	origin     protocol.BatchHeight
+	timestamps []protocol.Timestamp
 }
 
 // openCursor returns a cursor at the first run of chain that can hold a row at or after from, or else
@@ -164,7 +165,7 @@ func (x *Index) openCursor(ctx context.Context, file *indexFile, chain, lastChai
 
 // openPages returns a cursor at the first run of chain, or of a later one, in pages of loaded.
 func (x *Index) openPages(ctx context.Context, file *indexFile, loaded *footer, pages []pageRef, chain protocol.ChainID) (_ *fileCursor, err error) {
-	cursor := &fileCursor{index: x, file: file, pages: pages, origin: loaded.origin}
+	cursor := &fileCursor{index: x, file: file, pages: pages, origin: loaded.origin, timestamps: file.decodeTimestamps(loaded.batchTimes)}
 	for err = cursor.nextRun(ctx); err == nil && cursor.decoder != nil && cursor.decoder.run.chain < chain; {
 		err = cursor.nextRun(ctx)
 	}
@@ -177,7 +178,7 @@ func (c *fileCursor) nextRun(ctx context.Context) (err error) {
 		if len(c.pages) == 0 {
 			return nil
 		}
-		if c.decoder, err = c.index.loadPage(ctx, c.file, &c.pages[0]); err != nil {
+		if c.decoder, err = c.index.loadPage(ctx, c.file, &c.pages[0], c.timestamps); err != nil {
 			return err
 		}
 		c.pages = c.pages[1:]
@@ -188,11 +189,12 @@ func (c *fileCursor) nextRun(ctx context.Context) (err error) {
 // visitChain calls visit for the remaining rows of chain until it returns false. If it never does, the totals are those of chain.
 func (c *fileCursor) visitChain(ctx context.Context, chain protocol.ChainID, visit func(*Entry) bool) (totals chainTotals, err error) {
 	for ; err == nil && c.decoder != nil && c.decoder.run.chain == chain; err = c.nextRun(ctx) {
-		for totals = c.decoder.run.chainTotals; visit != nil && c.decoder.nextRow(); {
-			if !visit(&c.decoder.entry) {
+		for c.decoder.nextRow() {
+			if visit != nil && !visit(&c.decoder.entry) {
 				return totals, nil
 			}
 		}
+		totals = c.decoder.run.chainTotals
 	}
 	return totals, err
 }

@@ -9,13 +9,15 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/storage/columnzip"
 )
 
-// A page is one length-prefixed zstd frame for each of these columns.
+// A page is one length-prefixed result of columnzip for each of these columns.
 const (
 	columnRuns = iota
 	columnFlags
 	columnBatches
+	// columnTimes is empty from format 4 on, whose footer has the timestamp of each batch.
 	columnTimes
 	columnBlocks
 	columnPeers
@@ -24,6 +26,9 @@ const (
 	columnIDs
 	columnAmounts
 	columnOther
+	// Format 3 has the fields of these two in columnRuns.
+	columnChains
+	columnTotals
 	columnCount
 )
 
@@ -73,7 +78,9 @@ type pageEncoder struct {
 	columns       [columnCount][]byte
 	previous      Entry
 	previousChain protocol.ChainID
-	runRowCount   int
+	// runRowCount and runChange sum the rows since the previous run.
+	runRowCount int
+	runChange   protocol.Amount
 }
 
 func (e *pageEncoder) appendNumber(column int, value uint64) {
@@ -85,7 +92,6 @@ func (e *pageEncoder) addRow(entry *Entry) {
 	message, flags := &entry.Message, byte(entry.Direction)
 	e.appendNumber(columnBatches, uint64(entry.BatchHeight-e.previous.BatchHeight))
 	if entry.BatchHeight != e.previous.BatchHeight {
-		e.appendNumber(columnTimes, uint64(entry.Timestamp-e.previous.Timestamp))
 		e.appendNumber(columnBlocks, uint64(entry.BlockHeight-e.previous.BlockHeight))
 	}
 	e.columns[columnIDTimes] = binary.AppendVarint(e.columns[columnIDTimes], int64(entry.Timestamp-message.OperationID.Timestamp()))
@@ -98,15 +104,16 @@ func (e *pageEncoder) addRow(entry *Entry) {
 		peer := message.Recipient
 		if entry.Direction == Incoming {
 			peer = message.Sender
+			e.appendNumber(columnSequences, uint64(message.Sequence))
 		}
 		e.appendNumber(columnPeers, uint64(peer))
-		e.appendNumber(columnSequences, uint64(message.Sequence))
 		e.appendNumber(columnAmounts, uint64(message.Amount))
 		flags |= e.appendOptionalFields(message)
 	}
 	e.columns[columnFlags] = append(e.columns[columnFlags], flags)
-	e.previous = Entry{Timestamp: entry.Timestamp, BatchHeight: entry.BatchHeight, BlockHeight: entry.BlockHeight}
+	e.previous = Entry{BatchHeight: entry.BatchHeight, BlockHeight: entry.BlockHeight}
 	e.runRowCount++
+	e.runChange += entry.ComputeBalanceChange()
 }
 
 func (e *pageEncoder) appendOptionalFields(message *protocol.Message) (flags byte) {
@@ -128,18 +135,21 @@ func (e *pageEncoder) appendOptionalFields(message *protocol.Message) (flags byt
 }
 
 // finishRun assigns the rows since the previous run to chain. The first row of the next run is relative to base.
+// Both totals are stored without the change of the run's own rows.
 func (e *pageEncoder) finishRun(chain protocol.ChainID, totals chainTotals, base Entry) {
-	e.appendNumber(columnRuns, uint64(chain-e.previousChain))
+	e.appendNumber(columnChains, uint64(chain-e.previousChain))
 	e.appendNumber(columnRuns, uint64(e.runRowCount))
-	e.columns[columnRuns] = binary.AppendVarint(binary.AppendVarint(e.columns[columnRuns], int64(totals.change)), int64(totals.cumulative))
-	e.previous, e.previousChain, e.runRowCount = base, chain, 0
+	e.columns[columnRuns] = binary.AppendVarint(e.columns[columnRuns], int64(totals.change-e.runChange))
+	e.columns[columnTotals] = binary.AppendVarint(e.columns[columnTotals], int64(totals.cumulative-e.runChange))
+	e.previous, e.previousChain = base, chain
+	e.runRowCount, e.runChange = 0, 0
 }
 
 // finishPage appends the page to buffer, and empties e.
 func (e *pageEncoder) finishPage(buffer []byte) []byte {
 	var frame []byte
 	for index, content := range e.columns {
-		frame = getEncoder().EncodeAll(content, frame[:0])
+		frame = columnzip.AppendCompressed(frame[:0], getEncoder(), content)
 		buffer, e.columns[index] = codec.AppendBytes(buffer, frame), content[:0]
 	}
 	e.previousChain = 0
@@ -150,15 +160,22 @@ func (e *pageEncoder) finishPage(buffer []byte) []byte {
 type pageDecoder struct {
 	columns [columnCount]*codec.Reader
 	base    Entry
-	// run.rowCount is the number of unread rows of the current run.
+	// timestamps has an element for each batch of the file, unless isFormat3.
+	timestamps []protocol.Timestamp
+	isFormat3  bool
+	// run.rowCount is the number of unread rows of the current run. Its totals are valid once that is 0.
 	run   run
 	entry Entry
 }
 
-func newPageDecoder(page []byte, base Entry) (*pageDecoder, error) {
-	d, frames := &pageDecoder{base: base}, codec.NewReader(page)
+func newPageDecoder(page []byte, base Entry, timestamps []protocol.Timestamp) (*pageDecoder, error) {
+	d, frames := &pageDecoder{base: base, timestamps: timestamps, isFormat3: timestamps == nil}, codec.NewReader(page)
 	for index := range d.columns {
-		content, err := getDecoder().DecodeAll(frames.ReadBytes(math.MaxInt32), nil)
+		if d.isFormat3 && index >= columnChains {
+			d.columns[index] = d.columns[columnRuns]
+			continue
+		}
+		content, err := columnzip.Decompress(getDecoder(), frames.ReadBytes(math.MaxInt32))
 		if err != nil {
 			return nil, err
 		}
@@ -181,9 +198,9 @@ func (d *pageDecoder) nextRun() bool {
 	if runs.Remaining() == 0 {
 		return false
 	}
-	d.run.chain += protocol.ChainID(runs.ReadUvarint())
+	d.run.chain += protocol.ChainID(d.columns[columnChains].ReadUvarint())
 	d.run.rowCount = int(min(runs.ReadUvarint(), uint64(d.columns[columnFlags].Remaining())))
-	d.run.chainTotals = chainTotals{protocol.Amount(readSigned(runs)), protocol.Amount(readSigned(runs))}
+	d.run.chainTotals = chainTotals{protocol.Amount(readSigned(runs)), protocol.Amount(readSigned(d.columns[columnTotals]))}
 	d.entry = d.base
 	return true
 }
@@ -194,10 +211,27 @@ func (d *pageDecoder) nextRow() bool {
 		return false
 	}
 	d.run.rowCount--
+	d.decodeEntry()
+	if !d.isFormat3 {
+		d.run.change += d.entry.ComputeBalanceChange()
+		d.run.cumulative += d.entry.ComputeBalanceChange()
+	}
+	return true
+}
+
+// readTimestamp returns the timestamp of d.entry, whose batch has just changed.
+func (d *pageDecoder) readTimestamp() protocol.Timestamp {
+	if d.isFormat3 {
+		return d.entry.Timestamp + protocol.Timestamp(d.columns[columnTimes].ReadUvarint())
+	}
+	return d.timestamps[min(uint64(d.entry.BatchHeight-d.base.BatchHeight-1), uint64(len(d.timestamps)-1))]
+}
+
+func (d *pageDecoder) decodeEntry() {
 	entry, message, flags := &d.entry, &d.entry.Message, d.columns[columnFlags].ReadUint8()
 	if distance := d.columns[columnBatches].ReadUvarint(); distance != 0 {
 		entry.BatchHeight += protocol.BatchHeight(distance)
-		entry.Timestamp += protocol.Timestamp(d.columns[columnTimes].ReadUvarint())
+		entry.Timestamp = d.readTimestamp()
 		entry.BlockHeight += protocol.BlockHeight(d.columns[columnBlocks].ReadUvarint())
 	}
 	entry.Direction, *message = Direction(flags&directionMask), protocol.Message{Payer: d.run.chain}
@@ -208,13 +242,17 @@ func (d *pageDecoder) nextRow() bool {
 		entry.Event = readEvent(d.columns[columnOther])
 	}
 	if !entry.HasPaymentFields() {
-		return true
+		return
 	}
 	message.Sender, message.Recipient = d.run.chain, protocol.ChainID(d.columns[columnPeers].ReadUvarint())
 	if entry.Direction == Incoming {
 		message.Sender, message.Recipient = message.Recipient, message.Sender
 	}
-	message.Sequence, message.Amount = protocol.Sequence(d.columns[columnSequences].ReadUvarint()), protocol.Amount(d.columns[columnAmounts].ReadUvarint())
+	if entry.Direction == Incoming || d.isFormat3 {
+		message.Sequence = protocol.Sequence(d.columns[columnSequences].ReadUvarint())
+		entry.truncateSequence()
+	}
+	message.Amount = protocol.Amount(d.columns[columnAmounts].ReadUvarint())
 	message.Kind, message.Payer = protocol.MessageCredit, message.Sender
 	if flags&flagRefund != 0 {
 		message.Kind = protocol.MessageRefund
@@ -232,5 +270,4 @@ func (d *pageDecoder) nextRow() bool {
 	if flags&flagData != 0 {
 		message.Data = other.ReadBytes(protocol.MaxEventBytes)
 	}
-	return true
 }

@@ -63,6 +63,8 @@ type columnCoder struct {
 	output  []byte
 	// outputLimit is the declared size of the body that is being decoded.
 	outputLimit int
+	// hasVersion4 reports that a body of version 4 has been moved.
+	hasVersion4 bool
 	bodyModel
 }
 

@@ -37,6 +37,7 @@ type creditModel struct {
 // moveBody moves the body of header, whose version selects the format. So one segment can span an upgrade.
 func (c *columnCoder) moveBody(header *protocol.Header, bodyBytes int) {
 	if header.HasVersion(protocol.Version4) {
+		c.hasVersion4 = true
 		c.moveVersion4Body(uint64(header.Height))
 	} else {
 		c.moveVersion1Body(uint64(header.Height))

@@ -16,6 +16,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 	"github.com/corvane-pay/cairn/internal/storage"
+	"github.com/corvane-pay/cairn/internal/storage/history"
 )
 
 // drawVersion4Body is drawBody for version 4. It returns the encoding.
@@ -87,10 +88,11 @@ func drawVersion4Body(t *rapid.T) []byte {
 }
 
 // coldHistory generates the batches of one partition of an old network with 40 validators, in which each payment
-// is between two accounts that have random 64-bit IDs, and that have had no block for weeks.
+// is between two accounts that have random 64-bit IDs, and whose previous blocks are up to two months old.
 type coldHistory struct {
 	*rand.Rand
 	partitionCount, paymentsPerBatch int
+	chainCount                       uint64
 	header                           protocol.Header
 	streamLengths                    []uint64
 }
@@ -98,6 +100,7 @@ type coldHistory struct {
 func newColdHistory(partitionCount, paymentsPerBatch int) *coldHistory {
 	const threeYearsOfBatches = 3 * 365 * 86_400 * 20
 	h := &coldHistory{Rand: rand.New(rand.NewPCG(1, 2)), partitionCount: partitionCount, paymentsPerBatch: paymentsPerBatch}
+	h.chainCount = 4_000_000
 	h.header = protocol.Header{Height: threeYearsOfBatches, Timestamp: protocoltest.GenesisTime, ProtocolVersion: protocol.Version4}
 	for range partitionCount {
 		h.streamLengths = append(h.streamLengths, 1<<33+h.Uint64N(1<<33))
@@ -122,27 +125,30 @@ func (h *coldHistory) drawID() protocol.OperationID {
 	return protocol.ComposeOperationID(h.header.Timestamp-protocol.Timestamp(h.IntN(300)), [16]byte(entropy[:]))
 }
 
+// drawOwnChain returns one of the partition's chains, whose IDs are pseudorandom.
+func (h *coldHistory) drawOwnChain() protocol.ChainID {
+	return protocol.ChainID(rand.NewPCG(h.Uint64N(h.chainCount), 1).Uint64())
+}
+
 func (h *coldHistory) drawBlock() v4.Block {
 	return v4.Block{
-		Chain: protocol.ChainID(h.Uint64()), Height: protocol.BlockHeight(1 + h.IntN(1000)), Checkpoint: v4.CheckpointFlag,
+		Chain: h.drawOwnChain(), Height: protocol.BlockHeight(1 + h.IntN(1000)), Checkpoint: v4.CheckpointFlag,
 		PreviousBatch: h.header.Height - protocol.BatchHeight(h.IntN(100_000_000)), Previous: h.drawHash(), StateHash: h.drawHash(),
 	}
 }
 
-// addStream adds the ranges of one peer partition, and the blocks of its share of the payments. Every fourth batch has acks.
+// addStream adds the ranges and the ack of one peer partition, and the blocks of its share of the payments.
 func (h *coldHistory) addStream(body *v4.Body, peer protocol.PartitionID) {
 	start, count := h.streamLengths[peer], uint64((h.paymentsPerBatch+int(peer))/h.partitionCount)
 	h.streamLengths[peer] += count
 	body.Incoming = append(body.Incoming, v4.Range{Partition: peer, Start: start, Count: count})
 	body.Outgoing = append(body.Outgoing, v4.Range{Partition: peer, Start: start, Count: count})
-	if h.header.Height%4 == 0 {
-		changedBits := uint64(1)<<bits.Len64(start^(start-4*count)) - 1
-		peaks := make([]v4.Hash, bits.OnesCount64(start&changedBits))
-		for index := range peaks {
-			peaks[index] = h.drawHash()
-		}
-		body.Acks = append(body.Acks, v4.Ack{Partition: peer, Height: h.header.Height, Length: start, Bytes: 42*start + h.Uint64N(40), Peaks: peaks})
+	changedBits := uint64(1)<<bits.Len64(start^(start-count)) - 1
+	peaks := make([]v4.Hash, bits.OnesCount64(start&changedBits))
+	for index := range peaks {
+		peaks[index] = h.drawHash()
 	}
+	body.Acks = append(body.Acks, v4.Ack{Partition: peer, Height: h.header.Height, Length: start, Bytes: 42*start + h.Uint64N(40), Peaks: peaks})
 	for offset := range count {
 		payer, recipient := h.drawBlock(), h.drawBlock()
 		leg := protocol.Leg{Recipient: protocol.ChainID(h.Uint64()), Amount: protocol.Amount(1 + h.IntN(10_000))}
@@ -162,6 +168,11 @@ func (h *coldHistory) addStream(body *v4.Body, peer protocol.PartitionID) {
 }
 
 func (h *coldHistory) generateBatch() storage.LoggedBatch {
+	certificate, batch := h.generateCertifiedBatch()
+	return storage.LoggedBatch{Certificate: codec.Encode(certificate), Body: batch.Encoded}
+}
+
+func (h *coldHistory) generateCertifiedBatch() (*protocol.Certificate, *v4.Batch) {
 	const quorum = 27
 	header, batch := &h.header, new(v4.Batch)
 	header.Parent = header.ComputeHash()
@@ -180,7 +191,7 @@ func (h *coldHistory) generateBatch() storage.LoggedBatch {
 	for member := range protocol.MemberIndex(quorum) {
 		certificate.Votes = append(certificate.Votes, protocol.Vote{Member: member, Signature: h.drawSignature()})
 	}
-	return storage.LoggedBatch{Certificate: codec.Encode(certificate), Body: batch.Encoded}
+	return certificate, batch
 }
 
 // measureSegment returns the bytes per payment of batchCount batches, as they are certified and in a segment.
@@ -202,19 +213,27 @@ func (h *coldHistory) measureSegment(t testing.TB, batchCount int) (certifiedByt
 
 // The batches are those of 30,000 payments/s in 6 partitions.
 func TestPaymentBetweenColdAccountsTakesAtMost300Bytes(t *testing.T) {
-	_, storedBytes := newColdHistory(6, 250).measureSegment(t, 20)
-	require.LessOrEqual(t, storedBytes, 300.0)
+	h := newColdHistory(6, 250)
+	_, segmentBytes := h.measureSegment(t, 20)
+	const scale = 128 // The chains and the parts both shrink by this factor.
+	options := history.DefaultOptions()
+	options.WindowBytes, options.PartWindows = options.WindowBytes*options.PartWindows/2/scale, 2
+	h.chainCount /= scale
+	indexBytes := h.measureIndex(t, options)
+	require.LessOrEqual(t, segmentBytes+indexBytes, 300.0, "segments take %.1f bytes, and the index %.1f", segmentBytes, indexBytes)
 }
 
-// BenchmarkColdSegment generates, encodes and decodes a full segment of a network with 30,000 payments/s.
-func BenchmarkColdSegment(b *testing.B) {
+// BenchmarkColdHistory measures a full segment and a full index part of a network with 30,000 payments/s.
+func BenchmarkColdHistory(b *testing.B) {
 	for name, partitionCount := range map[string]int{"6-partitions": 6, "24-partitions": 24} {
 		b.Run(name, func(b *testing.B) {
 			paymentsPerBatch := 1500 / partitionCount
 			for b.Loop() {
-				certifiedBytes, storedBytes := newColdHistory(partitionCount, paymentsPerBatch).measureSegment(b, 25_000/paymentsPerBatch)
+				h := newColdHistory(partitionCount, paymentsPerBatch)
+				certifiedBytes, storedBytes := h.measureSegment(b, 25_000/paymentsPerBatch)
 				b.ReportMetric(certifiedBytes, "certified-bytes/payment")
-				b.ReportMetric(storedBytes, "stored-bytes/payment")
+				b.ReportMetric(storedBytes, "segment-bytes/payment")
+				b.ReportMetric(h.measureIndex(b, history.DefaultOptions()), "index-bytes/payment")
 			}
 		})
 	}
@@ -238,7 +257,7 @@ func TestHugeCountInAVersion4SegmentIsRefused(t *testing.T) {
 			columns := valid
 			columns[columnCounts] = slices.Concat(counts[:offset], binary.AppendUvarint(nil, 1<<62), counts[offset+1:])
 			columns[columnRandom] = valid[columnRandom][:randomBytes]
-			_, err := decodeSegment(compressColumns(&columns), 0, heights)
+			_, err := decodeSegment(compressColumns(&columns, true), 0, heights)
 			require.Error(t, err, "count at offset %d, %d random bytes", offset, randomBytes)
 		}
 	}

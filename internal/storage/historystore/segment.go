@@ -10,9 +10,11 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/storage"
+	"github.com/corvane-pay/cairn/internal/storage/columnzip"
 )
 
-// A segment object is segmentMagic and, for each column of columnCoder, a length-prefixed zstd frame.
+// A segment object is segmentMagic and, for each column of columnCoder, a length-prefixed result of columnzip.
+// Without a batch of version 4, each is a zstd frame, as the earlier releases need.
 const (
 	segmentMagic = "cairn segment 1\n"
 	// targetSegmentBytes is the uncompressed size at which a segment is sealed. See docs/internals/history.md#objects.
@@ -57,14 +59,18 @@ func encodeSegment(first protocol.BatchHeight, batches []storage.LoggedBatch) ([
 			return nil, fmt.Errorf("encode batch %d: %w", first+protocol.BatchHeight(index), err)
 		}
 	}
-	return compressColumns(&coder.columns), nil
+	return compressColumns(&coder.columns, coder.hasVersion4), nil
 }
 
-func compressColumns(columns *[columnCount][]byte) []byte {
+func compressColumns(columns *[columnCount][]byte, maySplit bool) []byte {
 	object := []byte(segmentMagic)
 	var frame []byte
 	for _, content := range columns {
-		frame = getEncoder().EncodeAll(content, frame[:0])
+		if maySplit {
+			frame = columnzip.AppendCompressed(frame[:0], getEncoder(), content)
+		} else {
+			frame = getEncoder().EncodeAll(content, frame[:0])
+		}
 		object = codec.AppendBytes(object, frame)
 	}
 	return object
@@ -77,7 +83,7 @@ func decompressColumns(object []byte) (columns [columnCount][]byte, err error) {
 	}
 	reader, byteCount := codec.NewReader(frames), 0
 	for index := range columns {
-		if columns[index], err = getDecoder().DecodeAll(reader.ReadBytes(maxSegmentBytes), nil); err != nil {
+		if columns[index], err = columnzip.Decompress(getDecoder(), reader.ReadBytes(maxSegmentBytes)); err != nil {
 			return columns, fmt.Errorf("column %d: %w", index, err)
 		}
 		if byteCount += len(columns[index]); byteCount > maxSegmentBytes {

@@ -113,7 +113,7 @@ func FuzzDecodeSegment(f *testing.F) {
 		altered := &columns[index%uint(columnCount)]
 		*altered = bytes.Clone(*altered)
 		copy((*altered)[offset%uint(len(*altered)+1):], replacement)
-		if segment, err := decodeSegment(compressColumns(&columns), 0, heights); err == nil {
+		if segment, err := decodeSegment(compressColumns(&columns, true), 0, heights); err == nil {
 			for index, batch := range segment.Batches {
 				require.Equal(t, expected.Batches[index].Body, batch.Body)
 			}
@@ -153,7 +153,7 @@ func TestEveryAlteredByteOfASegmentIsDetected(t *testing.T) {
 	for index, content := range columns {
 		for offset := range content {
 			content[offset] ^= 1
-			_, err := store.verifySegment(compressColumns(&columns), 0, heights, true)
+			_, err := store.verifySegment(compressColumns(&columns, true), 0, heights, true)
 			require.Error(t, err, "offset %d of column %d", offset, index)
 			content[offset] ^= 1
 		}
