@@ -21,6 +21,8 @@ type decoder struct {
 	leaves   []manifest.Leaf
 	messages []v4.Message
 
+	// reader is a field because it escapes to the heap.
+	reader               codec.Reader
 	snapshot             v4.Snapshot
 	digests, leafDigests []merkle.Hash
 	update               manifest.Update
@@ -66,7 +68,8 @@ func (d *decoder) decodeEntries(data []byte) (err error) {
 
 // decodeEntry appends a well-formed entry to d, and queues the preimages of its state and of its included record.
 func (d *decoder) decodeEntry(chain protocol.ChainID, encoded []byte, queue *multihash.Queue[merkle.Hash]) error {
-	reader := codec.NewReader(encoded)
+	d.reader = *codec.NewReader(encoded)
+	reader := &d.reader
 	reader.ReadUvarint()
 	entry := Entry{Leaf: manifest.Leaf{Chain: chain}, Encoded: encoded}
 	details := entryDetails{kind: GetKind(encoded), firstMessage: len(d.messages)}

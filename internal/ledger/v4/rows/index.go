@@ -1,6 +1,7 @@
 package rows
 
 import (
+	"fmt"
 	"math/bits"
 	"math/rand/v2"
 
@@ -96,6 +97,33 @@ func (x *slotIndex) insertSlot(chain protocol.ChainID, slot Slot) bool {
 		x.growShard(owner)
 	}
 	return true
+}
+
+// stageSlot appends chain to the start of its shard. The index is not usable until insertStaged. Those writes are
+// sequential, and then stay within one shard, whereas each insertSlot in a large index misses the cache and the TLB.
+func (x *slotIndex) stageSlot(chain protocol.ChainID, slot Slot) {
+	owner, _ := x.locateChain(chain)
+	if owner.usedCount == len(owner.entries) {
+		owner.entries = append(owner.entries, entry{})
+	}
+	owner.entries[owner.usedCount] = newEntry(chain, slot)
+	owner.usedCount++
+}
+
+// insertStaged panics if a chain was staged twice.
+func (x *slotIndex) insertStaged() {
+	var staged []entry
+	for number := range x.shards {
+		owner := &x.shards[number]
+		staged = append(staged[:0], owner.entries[:owner.usedCount]...)
+		clear(owner.entries)
+		owner.usedCount = 0
+		for index := range staged {
+			if chain := staged[index].getChain(); !x.insertSlot(chain, staged[index].getSlot()) {
+				panic(fmt.Sprintf("rows: chain %d is loaded twice", chain))
+			}
+		}
+	}
 }
 
 func (x *slotIndex) growShard(owner *shard) {

@@ -3,17 +3,32 @@ package rows
 import (
 	"fmt"
 	"slices"
+	"sort"
 	"sync"
 
+	"github.com/corvane-pay/cairn/internal/protocol"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 )
 
 // Loader fills a table whose slots are in ascending order of chain. It is safe for concurrent use.
 type Loader struct {
 	table *Table
-	// mutex guards table.index and addedCount.
+	// mutex guards the remaining fields and table.index, whose entries are staged until Finish.
 	mutex      sync.Mutex
 	addedCount int
+	// runs has the slots of each call of AddRows, in ascending order.
+	runs []slotRun
+}
+
+type slotRun struct {
+	firstChain protocol.ChainID
+	first      Slot
+	count      int
+}
+
+// findRun returns the index of the first run that starts above chain.
+func (l *Loader) findRun(chain protocol.ChainID) int {
+	return sort.Search(len(l.runs), func(index int) bool { return l.runs[index].firstChain > chain })
 }
 
 // NewLoader returns a Loader for a table of rowCount rows.
@@ -34,12 +49,10 @@ func (l *Loader) AddRows(first Slot, rows []v4.Row) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for index := range rows {
-		if index+prefetchDistance < len(rows) {
-			l.table.index.prefetchChain(rows[index+prefetchDistance].Chain)
-		}
-		if !l.table.index.insertSlot(rows[index].Chain, first+Slot(index)) {
-			panic(fmt.Sprintf("rows: chain %d is loaded twice", rows[index].Chain))
-		}
+		l.table.index.stageSlot(rows[index].Chain, first+Slot(index))
+	}
+	if len(rows) > 0 {
+		l.runs = slices.Insert(l.runs, l.findRun(rows[0].Chain), slotRun{rows[0].Chain, first, len(rows)})
 	}
 	l.addedCount += len(rows)
 }
@@ -48,7 +61,11 @@ func (l *Loader) AddRows(first Slot, rows []v4.Row) {
 func (l *Loader) ReplaceRow(row *v4.Row) Slot {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	slot := l.table.index.findSlot(row.Chain)
+	run := l.runs[l.findRun(row.Chain)-1]
+	slot := run.first + Slot(sort.Search(run.count, func(index int) bool { return l.table.GetRow(run.first+Slot(index)).Chain >= row.Chain }))
+	if l.table.GetRow(slot).Chain != row.Chain {
+		panic(fmt.Sprintf("rows: chain %d is replaced before it is loaded", row.Chain))
+	}
 	*l.table.GetRow(slot) = *row
 	return slot
 }
@@ -60,5 +77,6 @@ func (l *Loader) Finish() (*Table, error) {
 	if l.addedCount != l.table.rowCount {
 		return nil, fmt.Errorf("%d rows are loaded, expected %d", l.addedCount, l.table.rowCount)
 	}
+	l.table.index.insertStaged()
 	return l.table, nil
 }

@@ -181,3 +181,20 @@ func BenchmarkInsert(b *testing.B) {
 		b.ReportMetric(float64(longest.Microseconds()), "max-us/100rows")
 	})
 }
+
+// BenchmarkLoad fills the table of one node of a national network.
+func BenchmarkLoad(b *testing.B) {
+	const rowCount, pieceRows = 8 << 20, 4096
+	piece := make([]v4.Row, pieceRows)
+	for b.Loop() {
+		loader := NewLoader(rowCount)
+		for first := 0; first < rowCount; first += pieceRows {
+			for index := range piece {
+				piece[index].Chain = protocol.ChainID(first + index)
+			}
+			loader.AddRows(Slot(first), piece)
+		}
+		_, err := loader.Finish()
+		require.NoError(b, err)
+	}
+}
