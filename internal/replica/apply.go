@@ -193,19 +193,23 @@ func (r *Replica) advanceMachine(certificate *protocol.Certificate) {
 	follower.applied = certificate
 	r.rebuilder.DeleteThrough(certificate.Header.Height)
 	r.signatures.cancelEarlyJobs(certificate.Header.Height)
-	unconverted := r.findUnconvertedLedger()
-	if unconverted != nil {
+	if unconverted := r.findUnconvertedLedger(); unconverted != nil {
 		r.machine.SetReady(now, false)
 		(&conversion{replica: r, ledger: unconverted, startTime: now}).schedulePoll()
-	}
-	if certificate.Header.Height < follower.machineTip.Header.Height {
-		return
 	}
 	if certificate.Header.Height > follower.machineTip.Header.Height {
 		follower.machineTip = certificate
 		r.machine.Advance(now, certificate)
 		r.candidates.clear()
 	}
-	r.machine.SetReady(now, unconverted == nil)
+	r.startVoting()
+}
+
+// startVoting does nothing until the ledger is at the machine's tip, and a standby has ended.
+func (r *Replica) startVoting() {
+	if r.startup.standby.isActive || r.follower.applied.Header.Height < r.follower.machineTip.Header.Height {
+		return
+	}
+	r.machine.SetReady(r.config.Loop.Now(), r.findUnconvertedLedger() == nil)
 	r.startDelivery()
 }

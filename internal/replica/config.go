@@ -124,6 +124,8 @@ type Config struct {
 	CheckResources func() error
 	// IsRejoining, if set, reports that a partition of the node has not caught up since it started.
 	IsRejoining func() bool
+	// IsRestoring, if set, reports that a partition of the node has no savepoint open yet.
+	IsRestoring func() bool
 	// IsNodePruningPending, if set, reports that IsPruningPending holds for a partition of the node.
 	IsNodePruningPending func() bool
 	// ListHostedTips, if set, returns the latest applied header of each partition of the node, in a new slice.

@@ -113,7 +113,8 @@ func (r *Replica) keepStoppedChains(closed engine.Executor, cause error) {
 // open: after a restart of every node, they open only with the next batch.
 func (r *Replica) startDelivery() {
 	applied := r.follower.applied
-	if r.stage != stageReplaying || applied == nil || applied.Header.Height < r.follower.machineTip.Header.Height || r.machine.Fence() == consensus.FenceQuerying {
+	if r.stage != stageReplaying || r.startup.standby.isActive || applied == nil ||
+		applied.Header.Height < r.follower.machineTip.Header.Height || r.machine.Fence() == consensus.FenceQuerying {
 		return
 	}
 	r.config.Logger.Info("the ledger is current", "height", applied.Header.Height)

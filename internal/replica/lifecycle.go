@@ -63,7 +63,7 @@ func (r *Replica) getPhase() Phase {
 		return PhaseRestoring
 	case r.stage == stageClosed:
 		return PhaseStarting
-	case r.isLagging():
+	case r.isLagging() || r.startup.standby.isActive:
 		return PhaseReplaying
 	}
 	if status := r.machine.Status(); !r.isServing() || status.Member && !status.Voting {

@@ -91,6 +91,8 @@ func (r *Replica) shouldPauseProposals(wasPaused bool) bool {
 		return false
 	case r.ledger == nil:
 		return r.startup.isRestoring
+	case r.startup.standby.isActive:
+		return true
 	case wasPaused:
 		return r.ledger.IsReplaying() || next+resumeLagBatches < target
 	default:

@@ -94,6 +94,7 @@ func New(config Config) (*Replica, error) {
 	r.drain.config, r.committeeCheck.config = &r.config, &r.config
 	r.draftSender.replica, r.rebuilder.replica = r, r
 	r.startup.storeLoop.Loop = config.Loop
+	r.startup.standby = r.newStandby()
 	r.policy = r.newPolicy()
 	r.recovery = newRecoveryMonitor(&r.config, &r.candidates, func() []*protocol.Certificate {
 		return []*protocol.Certificate{r.machine.HighestCertificate(), r.follower.machineTip, r.log.Tip(), r.startup.pivot}

@@ -30,6 +30,7 @@ type startupState struct {
 	isImporting     bool
 	hasTriedGenesis bool
 	archive         archiveStart
+	standby         standby
 	storeLoop       countingLoop
 	fenceReporter   fenceReporter
 	// quorumDurations is how long a quorum has run each stopped chain without interruption.
@@ -178,6 +179,7 @@ func (r *Replica) startRestore() {
 				r.startup.isRestoring = false
 				if err == nil {
 					r.startup.restoredLogEnd = r.log.NextHeight()
+					r.startup.standby.startIfUseful()
 					err = r.openLedger()
 				}
 				if errors.Is(err, engine.ErrCorruptSavepoint) {

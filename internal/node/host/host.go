@@ -136,7 +136,7 @@ func (h *Host) preparePartition(shared *Config, partition protocol.PartitionID, 
 			defer func() { <-h.importSlots }()
 			return versions.ImportGenesis(shared.Genesis, partition, shared.Accounts, files.store)
 		},
-		IsRejoining: h.IsRejoining, IsNodePruningPending: h.isPruningPending, ListHostedTips: h.listTips,
+		IsRejoining: h.IsRejoining, IsRestoring: h.isRestoring, IsNodePruningPending: h.isPruningPending, ListHostedTips: h.listTips,
 		AdmitsForgeries: func() bool { return shared.Faults.Settings().AdmitForgeries },
 	}
 	if err := replica.RemoveDiscardedBatches(&config); err != nil {
@@ -188,6 +188,13 @@ func (h *Host) IsRejoining() bool {
 	}
 	h.hasRejoined.Store(true)
 	return false
+}
+
+func (h *Host) isRestoring() bool {
+	return slices.ContainsFunc(h.replicas, func(hosted *replica.Replica) bool {
+		phase := hosted.Status().Phase
+		return phase == replica.PhaseStarting || phase == replica.PhaseRestoring
+	})
 }
 
 func (h *Host) isPruningPending() bool {

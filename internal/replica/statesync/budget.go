@@ -30,6 +30,7 @@ type Budget struct {
 	queuedRequests requestBytes
 	flow           *peer.FlowController
 	pacer          servePacer
+	meter          downloadMeter
 	preliminary    preliminaryProgress
 	partitionCount int
 }

@@ -76,6 +76,7 @@ func (d *download) finishResponse(pending *pendingRequest, answers [][]byte, res
 	}
 	d.sources.flow.RecordResponse(&pending.transfer, arrivalTime, verifiedBytes)
 	d.sources.flow.ResizeWindow(pending.pendingBytes, verifiedBytes, arrivalTime.Sub(pending.transfer.StartTime))
+	d.service.config.Budget.RecordDownload(verifiedBytes, d.service.config.Loop.Now())
 	d.progress.DownloadedBytes += uint64(verifiedBytes)
 	d.recordProgress(result)
 	if verifiedBytes > 0 {
