@@ -44,7 +44,7 @@ type table struct {
 	highestOffset uint64
 }
 
-func newIndex() index { return index{seed: maphash.MakeSeed(), tables: map[bucket]*table{}} }
+func newIndex(seed maphash.Seed) index { return index{seed: seed, tables: map[bucket]*table{}} }
 
 // hashKey returns the hash bits of a slot for an encoded v4.OutcomeKey.
 func (x *index) hashKey(encodedKey []byte) uint64 {

@@ -82,9 +82,8 @@ type Loader struct {
 // logBuilder indexes the pieces of a log in order.
 type logBuilder struct {
 	log *Log
-	// entries has the outcomes that log.index lacks.
-	entries []entry
-	err     error
+	indexBuilder
+	err error
 }
 
 type loadedPiece struct {
@@ -104,6 +103,7 @@ func NewLoader(state v4.LogState, outline []byte) (*Loader, error) {
 	loader.frontiers = append(loader.frontiers, frontier)
 	loader.builder.log = NewLog()
 	loader.builder.log.state = state
+	loader.builder.index = &loader.builder.log.index
 	loader.builder.log.tree.Reset(&frontier)
 	for _, piece := range loader.pieces {
 		if err := frontier.Extend(piece.End, codec.ReadArrays[v4.Hash](reader, accumulator.MaxCoverHashes)); err != nil {
@@ -172,39 +172,59 @@ func (l *Loader) Finish() (*Log, error) {
 		return nil, l.builder.err
 	}
 	l.builder.flushEntries()
-	return l.builder.log, nil
+	log := l.builder.log
+	if log.deferred != nil && log.deferred.endOffset == 0 {
+		log.deferred = nil
+	}
+	return log, nil
 }
 
 func (b *logBuilder) addPiece(piece loadedPiece) {
 	b.log.tree.AppendLeaves(piece.leaves)
 	for _, data := range piece.segments {
-		b.err = cmp.Or(b.err, b.addSegment(data))
-		if len(b.entries) >= indexBatchEntries {
-			b.flushEntries()
-		}
+		b.err = cmp.Or(b.err, b.appendSegment(data))
 	}
 }
 
-func (b *logBuilder) flushEntries() {
-	b.log.index.insertEntries(b.entries)
-	b.entries = b.entries[:0]
-}
-
-func (b *logBuilder) addSegment(data []byte) error {
+func (b *logBuilder) appendSegment(data []byte) error {
 	log, reader := b.log, codec.NewReader(data)
 	added := segment{offset: log.endOffset, data: data}
 	if added.Decode(reader); reader.Err() != nil {
 		return fmt.Errorf("certified outcome segment: %w", reader.Err())
 	}
+	log.segments = append(log.segments, added)
+	log.endOffset += uint64(len(data))
+	if log.deferred.addSegment(&added) {
+		return nil
+	}
+	return b.addSegment(&added)
+}
+
+// indexBuilder adds consecutive segments to an index.
+type indexBuilder struct {
+	index *index
+	// entries has the outcomes that index lacks until flushEntries.
+	entries []entry
+}
+
+func (b *indexBuilder) flushEntries() {
+	b.index.insertEntries(b.entries)
+	b.entries = b.entries[:0]
+}
+
+func (b *indexBuilder) addSegment(added *segment) error {
+	data, reader := added.data, codec.NewReader(added.data)
+	new(v4.SegmentHeader).Decode(reader)
 	for start := reader.Offset(); start < len(data); {
 		id, keyBytes, size := v4.MeasureOutcome(data[start:])
 		if size == 0 {
 			return fmt.Errorf("certified outcome segment of batch %d: %w at byte %d", added.Height, codec.ErrMalformed, start)
 		}
-		b.entries = append(b.entries, entry{getBucket(*id), log.index.hashKey(data[start : start+keyBytes]), added.offset + uint64(start)})
+		b.entries = append(b.entries, entry{getBucket(*id), b.index.hashKey(data[start : start+keyBytes]), added.offset + uint64(start)})
 		start += size
 	}
-	log.segments = append(log.segments, added)
-	log.endOffset += uint64(len(data))
+	if len(b.entries) >= indexBatchEntries {
+		b.flushEntries()
+	}
 	return nil
 }

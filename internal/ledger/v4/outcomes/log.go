@@ -3,6 +3,7 @@ package outcomes
 import (
 	"bytes"
 	"cmp"
+	"hash/maphash"
 	"slices"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -22,7 +23,9 @@ type Log struct {
 	// segments[0] is the one after the expired segments.
 	segments []segment
 	tree     accumulator.Tree
+	// index has the outcomes that deferred, which may be nil, does not cover.
 	index    index
+	deferred *deferredIndex
 	// endOffset is the offset of the next segment.
 	endOffset uint64
 }
@@ -35,7 +38,7 @@ type segment struct {
 }
 
 // NewLog returns the log of genesis.
-func NewLog() *Log { return &Log{index: newIndex()} }
+func NewLog() *Log { return &Log{index: newIndex(maphash.MakeSeed())} }
 
 // GetState returns what the latest header certifies about l.
 func (l *Log) GetState() v4.LogState { return l.state }
@@ -43,7 +46,8 @@ func (l *Log) GetState() v4.LogState { return l.state }
 // FindOutcome sets outcome to the one with key, and returns the position of its batch.
 func (l *Log) FindOutcome(key v4.OutcomeKey, outcome *v4.Outcome) (batch v4.SegmentHeader, found bool) {
 	encodedKey := key.AppendTo(make([]byte, 0, maxKeyBytes))
-	found = l.index.hasMatch(getBucket(key.ID), l.index.hashKey(encodedKey), func(offset uint64) bool {
+	hash := l.index.hashKey(encodedKey)
+	isMatch := func(offset uint64) bool {
 		holder := l.findSegment(offset)
 		if holder == nil || !bytes.HasPrefix(holder.data[offset-holder.offset:], encodedKey) {
 			return false
@@ -51,7 +55,11 @@ func (l *Log) FindOutcome(key v4.OutcomeKey, outcome *v4.Outcome) (batch v4.Segm
 		batch = holder.SegmentHeader
 		outcome.Decode(codec.NewReader(holder.data[offset-holder.offset:]))
 		return true
-	})
+	}
+	found = l.index.hasMatch(getBucket(key.ID), hash, isMatch)
+	if !found && l.deferred != nil && key.ID.Timestamp() <= l.deferred.maxIDTime {
+		found = l.deferred.getIndex(l.segments).hasMatch(getBucket(key.ID), hash, isMatch)
+	}
 	return batch, found
 }
 
@@ -130,7 +138,11 @@ func (l *Log) Commit(update *Update) (data []byte) {
 	l.state = update.state
 	if expiredCount > 0 {
 		last := &l.segments[expiredCount-1]
-		l.index.dropBefore(last.offset + uint64(len(last.data)))
+		expiredEnd := last.offset + uint64(len(last.data))
+		l.index.dropBefore(expiredEnd)
+		if l.deferred != nil && l.deferred.endOffset <= expiredEnd {
+			l.deferred = nil
+		}
 		l.segments = slices.Delete(l.segments, 0, expiredCount)
 		l.tree.DropBefore(l.state.ExpiredCount)
 	}

@@ -49,6 +49,9 @@ func copyLog(t require.TestingT, log *Log) *Log {
 	state := log.GetState()
 	loader, err := NewLoader(state, log.AppendOutline(nil))
 	require.NoError(t, err)
+	if len(log.segments) > 0 {
+		loader.DeferOldSegments(log.segments[len(log.segments)-1].Timestamp, protocol.DefaultParameters().OperationTTL)
+	}
 	for index, piece := range slices.Backward(ListPieces(&state)) {
 		require.NoError(t, loader.AddPiece(index, readPiece(log, piece)))
 	}
@@ -111,6 +114,35 @@ func TestLogFindsExactlyTheOutcomesThatItCovers(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestOnlyAQueryForAnExpiredIDIndexesTheOldSegments(t *testing.T) {
+	parameters := protocol.DefaultParameters()
+	log, random := NewLog(), rand.New(rand.NewPCG(1, 1))
+	var outcomes []v4.Outcome
+	header := v4.SegmentHeader{Timestamp: startTime}
+	for range 240 {
+		header.Height++
+		header.Timestamp += 1000
+		outcomes = append(outcomes, newOutcome(random, header.Timestamp.Add(parameters.OperationTTL)))
+		commitBatch(log, &parameters, header, outcomes[len(outcomes)-1:])
+	}
+	restored := copyLog(t, log)
+	oldestValidTime := header.Timestamp.Add(-parameters.OperationTTL)
+	_, found := restored.FindOutcome(newOutcome(random, oldestValidTime).OutcomeKey, new(v4.Outcome))
+	require.False(t, found)
+	require.Empty(t, restored.deferred.index.tables)
+
+	for _, expected := range slices.Backward(outcomes) {
+		_, found := restored.FindOutcome(expected.OutcomeKey, new(v4.Outcome))
+		require.True(t, found)
+		require.True(t, expected.ID.Timestamp() < oldestValidTime || len(restored.deferred.index.tables) == 0)
+	}
+	require.NotEmpty(t, restored.deferred.index.tables)
+
+	header.Timestamp = header.Timestamp.Add(parameters.OutcomeRetention - parameters.OperationTTL)
+	commitBatch(restored, &parameters, header, nil)
+	require.Nil(t, restored.deferred)
 }
 
 func TestOutcomeOutlivesItsIDWithAShortRetention(t *testing.T) {

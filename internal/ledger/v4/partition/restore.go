@@ -108,6 +108,7 @@ func (r *Restorer) openRecord(record []byte) error {
 		return err
 	}
 	p.state, r.outcomes = verified.State, verified.Outcomes
+	r.outcomes.DeferOldSegments(p.header.Timestamp, parameters.OperationTTL)
 	r.streams, err = stream.NewRebuilder(parameters, &p.header, verified.frontiers, p.state.Refunds, p.config.Pages.OpenRefundPages())
 	if err != nil {
 		return err
@@ -188,8 +189,10 @@ func (r *Restorer) ReplayBatch(proposal Proposal) error {
 	body, s := &proposal.Batch.Body, &r.scratch
 	s.chains = appendChains(s.chains[:0], body)
 	s.slots = p.chains.table.FindSlots(s.slots[:0], s.chains)
-	s.messages = body.AppendOutgoing(s.messages[:0], &p.config.Network.Parameters)
-	r.streams.AddMessages(s.messages)
+	if r.streams.NeedsAny(body.Outgoing) {
+		s.messages = body.AppendOutgoing(s.messages[:0], &p.config.Network.Parameters)
+		r.streams.AddMessages(s.messages)
+	}
 	p.schedule.recordCoverage(getPosition(header), body)
 	r.replayBlocks(body)
 	r.nextHeight, r.lastHash = header.Height+1, header.ComputeHash()

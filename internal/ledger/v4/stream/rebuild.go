@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/accumulator"
@@ -98,6 +99,11 @@ func NewRebuilder(
 		return true
 	})
 	return &Rebuilder{set}, err
+}
+
+// NeedsAny reports whether one of the outgoing ranges has a message that is not acknowledged.
+func (r *Rebuilder) NeedsAny(outgoing []v4.Range) bool {
+	return slices.ContainsFunc(outgoing, func(sent v4.Range) bool { return sent.End() > r.set.states[sent.Partition].Acked.Length })
 }
 
 // AddMessages copies messages of unfinished records or of the log tail, in any order. It
