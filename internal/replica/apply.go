@@ -34,7 +34,7 @@ func (r *Replica) applyNextBatch() {
 	height := r.ledger.NextHeight()
 	batch := follower.decoded[height]
 	r.readAhead()
-	if batch == nil {
+	if batch == nil || r.startup.standby.postponesBatch(&batch.Certificate.Header) {
 		return
 	}
 	r.learnEpochs(batch)

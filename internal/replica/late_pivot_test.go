@@ -18,7 +18,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
-// busyCluster has a load of payments and record writes, so that an empty validator restores in two passes.
+// busyCluster has a load of payments and record writes, so that an empty validator of version 3 restores in two passes.
 type busyCluster struct {
 	*testCluster
 	archive *testNode
@@ -108,7 +108,12 @@ func TestStatesAfterALatePivotEqualTheArchivesAtEveryHeight(t *testing.T) {
 	joiner := c.nodes[3]
 	restartWithEmptyDisks([]*testNode{joiner})
 	c.requireStatesOfArchive(joiner)
-	require.True(t, joiner.Replica.engine.Progress().UsedLatePivot)
+	require.Equal(t, genesisVersion < protocol.Version4, joiner.Replica.engine.Progress().UsedLatePivot)
+}
+
+// hasFinalPivot reports that the joiner has chosen the pivot that it will open. Version 4 makes one pass.
+func (n *testNode) hasFinalPivot() bool {
+	return n.Replica.engine.Progress().UsedLatePivot || genesisVersion >= protocol.Version4 && n.startup.pivot != nil
 }
 
 // statesync crashes a download after each event. This covers the log, the ledger and the fence as well.
@@ -122,19 +127,22 @@ func TestStatesEqualTheArchivesAfterACrashInEachStageOfALatePivot(t *testing.T) 
 		"between the passes": func(n *testNode) bool {
 			return n.Replica.engine.Progress().TotalBytes > 0 && n.Replica.engine.IsAwaitingSlot()
 		},
-		"late pivot chosen": func(n *testNode) bool { return n.Replica.engine.Progress().UsedLatePivot },
+		"late pivot chosen": func(n *testNode) bool { return n.hasFinalPivot() },
 		"log tail fetched": func(n *testNode) bool {
-			return n.Replica.engine.Progress().UsedLatePivot && n.log.NextHeight() > n.startup.pivot.Header.Height
+			return n.hasFinalPivot() && n.log.NextHeight() > n.startup.pivot.Header.Height
 		},
 		"savepoint committed": func(n *testNode) bool {
-			return n.Replica.engine.Progress().UsedLatePivot && len(versions.ListSavepoints(n.config.Store)) > 0
+			return n.hasFinalPivot() && len(versions.ListSavepoints(n.config.Store)) > 0
 		},
-		"ledger opened":  func(n *testNode) bool { return n.Replica.engine.Progress().UsedLatePivot && n.ledger != nil },
-		"pivot replayed": func(n *testNode) bool { return n.Replica.engine.Progress().UsedLatePivot && n.follower.applied != nil },
-		"serving":        func(n *testNode) bool { return n.Replica.engine.Progress().UsedLatePivot && n.isServing() },
+		"ledger opened":  func(n *testNode) bool { return n.hasFinalPivot() && n.ledger != nil },
+		"pivot replayed": func(n *testNode) bool { return n.hasFinalPivot() && n.follower.applied != nil },
+		"serving":        func(n *testNode) bool { return n.hasFinalPivot() && n.isServing() },
 	} {
 		for crash, keptFraction := range map[string]float64{"kill": 1, "power loss": 0} {
 			t.Run(stage+"/"+crash, func(t *testing.T) {
+				if stage == "between the passes" {
+					skipUnlessVersion(t, protocol.Version3)
+				}
 				c := launchBusyCluster(t)
 				joiner, files := c.nodes[3], vfs.NewCrashableMem()
 				joiner.files, joiner.engine = files, storage.NewMemoryEngine(nil)

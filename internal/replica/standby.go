@@ -11,6 +11,8 @@ const (
 	standbyCheckInterval = 20 * time.Millisecond
 	// maxStandbyCertificateAge is the age of the highest certificate from which the quorum may be waiting for this node.
 	maxStandbyCertificateAge = time.Second
+	// standbyLag is how far a standby stays behind. The node executes those batches after its last download, when most cores are idle.
+	standbyLag = 4 * time.Second
 )
 
 // standby keeps a restored partition from voting and serving while the node downloads its other partitions. The partition
@@ -42,6 +44,11 @@ func (s *standby) checkEnd() {
 	s.onEnd()
 }
 
+// postponesBatch reports whether the batch with header must wait for a later certificate, or for the end of the standby.
+func (s *standby) postponesBatch(header *protocol.Header) bool {
+	return s.isActive && s.getHighestHeader().Timestamp.Sub(header.Timestamp) < standbyLag
+}
+
 // isUseful reports that a download needs the node's CPU time, and that the committee reaches its durability margin without the node.
 func (s *standby) isUseful() bool {
 	config, now, header := s.config, s.config.Loop.Now(), s.getHighestHeader()
@@ -58,6 +65,7 @@ func (r *Replica) newStandby() standby {
 				if r.follower.applied != nil {
 					r.startVoting()
 				}
+				r.applyNextBatch()
 			})
 		},
 	}

@@ -53,11 +53,11 @@ func TestVersion4PartitionFollowsWithoutVotingUntilItsStandbyEnds(t *testing.T) 
 	} {
 		t.Run(cause, func(t *testing.T) {
 			c := launchStandbyCluster(t, 7)
-			c.RunFor(3 * time.Second)
+			c.RunFor(2 * standbyLag)
 			status := c.joiner.Status()
 			require.Equal(t, PhaseReplaying, status.Phase)
 			require.False(t, status.Serving || status.Consensus.Voting)
-			require.Less(t, c.Now().Sub(status.Applied.Header.Timestamp.Time()), 1500*time.Millisecond)
+			require.Less(t, c.Now().Sub(status.Applied.Header.Timestamp.Time()), standbyLag+1500*time.Millisecond)
 
 			endStandby(c)
 

@@ -32,23 +32,16 @@ type preliminaryState struct {
 	doneBytes uint64
 }
 
-// assessPivot reports whether the network certifies batches, and whether the node is a lone joiner of a busy partition.
-// holderCount is the number of peers with any one pivot. If many lack it, they are probably joiners, which need this node as a source.
-func (s *Service) assessPivot(pivot *protocol.Header, holderCount int) (hasQuorum, isLoneAndBusy bool) {
-	config, network := &s.config, s.config.Verifier.Network()
-	tailBatches := int64(pivot.Height) - int64(pivot.ReplayFrom)
-	isBusy := float64(tailBatches) > minBatchesPerSecond*network.CheckpointInterval.Seconds()
-	hasQuorum = config.Loop.Now().Sub(pivot.Timestamp.Time()) < 3*network.SavepointInterval
-	return hasQuorum, isBusy && 4*holderCount >= 3*len(config.Sender.ListPeers())
-}
-
-// mayDeferPivot reports whether the search suggests a late pivot.
+// mayDeferPivot reports whether the search suggests a late pivot. holderCount is the number of peers with any one pivot.
+// If many lack it, they are probably joiners, which need this node as a source.
 func (s *Service) mayDeferPivot(pivot *protocol.Header, holderCount int) bool {
-	budget := s.config.Budget
-	hasQuorum, isLoneAndBusy := s.assessPivot(pivot, holderCount)
-	isShortOfResources := budget.pacer.coreCount <= s.config.Options.MaxLatePivotCores || budget.flow.IsDistant()
+	config, budget, network := &s.config, s.config.Budget, s.config.Verifier.Network()
+	hasQuorum := config.Loop.Now().Sub(pivot.Timestamp.Time()) < 3*network.SavepointInterval
+	isBusy := float64(int64(pivot.Height)-int64(pivot.ReplayFrom)) > minBatchesPerSecond*network.CheckpointInterval.Seconds()
+	isLone := 4*holderCount >= 3*len(config.Sender.ListPeers())
+	isShortOfResources := budget.pacer.coreCount <= config.Options.MaxLatePivotCores || budget.flow.IsDistant()
 	// The other partitions follow the first, whose requests shorten their tails.
-	return hasQuorum && (budget.preliminary.hasStarted() || isLoneAndBusy && isShortOfResources)
+	return hasQuorum && (budget.preliminary.hasStarted() || isLone && isBusy && isShortOfResources)
 }
 
 // shouldDeferPivot reports whether the manifest of d confirms that: the download is long, and mostly not heads.

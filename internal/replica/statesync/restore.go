@@ -49,8 +49,6 @@ type restore struct {
 	isAnnounced bool
 	// preliminary is set for a late pivot.
 	preliminary *preliminaryState
-	// followsPrefetch is set for the late pivot of another format.
-	followsPrefetch bool
 	// history passes from each failed attempt to the next. pivotTime is when this one chose its pivot.
 	history   sourceHistory
 	pivotTime time.Time

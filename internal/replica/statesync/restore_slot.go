@@ -20,9 +20,6 @@ type restoreSlot struct {
 func (r *restoreSlot) releaseSlot() {
 	if !r.isReleased {
 		r.isReleased = true
-		if config := &r.service.config; r.service.expectsOtherFormat() {
-			config.Budget.preliminary.removePartition(config.Partition) // No partition waits for a stalled prefetch.
-		}
 		r.service.config.Budget.restores.releaseSlot()
 	}
 }
@@ -64,7 +61,7 @@ func (r *restoreSlot) checkProgress() {
 	}
 	isDone := s.restore == nil && unreplayedCount == 0
 	// Once the link is free, late pivots are too small to fill it in turns.
-	isLastPass := s.restore != nil && (s.restore.preliminary != nil || s.restore.followsPrefetch) && config.Budget.preliminary.hasEnded()
+	isLastPass := s.restore != nil && s.restore.preliminary != nil && config.Budget.preliminary.hasEnded()
 	if r.isReleased || isDone || isLastPass || now.Sub(r.progressTime).Abs() >= slotStallTimeouts*minChunkTimeout {
 		r.releaseSlot()
 		return

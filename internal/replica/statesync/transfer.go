@@ -38,8 +38,6 @@ type Attempt struct {
 	Announce func(proceed func())
 	// Finish reports that the pivot is the store's savepoint, or an error. ErrNoSource starts another search.
 	Finish func(error)
-	// Prefetch, if set, offers the transfer to store only the records.
-	Prefetch *Prefetch
 }
 
 // RefusalRule says when a transfer may continue without the chains that no source serves.
@@ -83,9 +81,9 @@ func (s *Service) startTransfer(attempt *restore, pivot *protocol.Certificate, s
 		s.downloadPivot(attempt, pivot, attempt.mayDefer && s.mayDeferPivot(&pivot.Header, mostSources))
 		return
 	}
+	s.config.Budget.preliminary.removePartition(s.config.Partition)
 	attempt.transfer = s.config.NewTransfer(&Attempt{
-		Prefetch: s.offerPrefetch(attempt, pivot, rule, mostSources),
-		Pivot:    pivot, Sources: sources, Refusal: rule, Rank: s.downloadRank, Progress: &s.progress,
+		Pivot: pivot, Sources: sources, Refusal: rule, Rank: s.downloadRank, Progress: &s.progress,
 		Announce: func(proceed func()) { attempt.callbacks.OnPivot(pivot, proceed) },
 		Finish:   func(err error) { s.finishRestore(attempt, err) },
 	})

@@ -23,8 +23,9 @@ const maxRefusedChains = 64
 //
 // It first fetches the header and the maps that belong to no chain, which durable.NewLoader reads, and then all the rest.
 type restore struct {
-	transfer
-	prefetched storedRoots
+	service  *Service
+	attempt  *statesync.Attempt
+	download *download
 	// refused has the chains of which no source serves an item.
 	refused map[protocol.ChainID]bool
 	// isWorking is set while a step of runStep uses the fields below.
@@ -45,13 +46,21 @@ type restore struct {
 }
 
 func (s *Service) startRestore(attempt *statesync.Attempt) statesync.Transfer {
-	r := &restore{prefetched: s.prefetched, refused: map[protocol.ChainID]bool{}, segments: map[uint64][]byte{}}
-	r.transfer = s.newTransfer(r, attempt)
+	s.stopDownloads() // A repair could list a page of the pivot as garbage.
+	r := &restore{service: s, attempt: attempt, refused: map[protocol.ChainID]bool{}, segments: map[uint64][]byte{}}
+	d := s.newDownload(r, attempt.Pivot.Header.Height, attempt.Sources)
+	d.rank, d.refusal, d.progress = attempt.Rank, attempt.Refusal, attempt.Progress
+	d.isOfPivot = true
+	d.progress.TotalBytes, d.progress.DoneBytes, d.progress.ReusedBytes = 0, 0, 0
+	r.download = d
 	s.restore, s.state = r, nil
-	d := r.download
 	d.swarm = &swarm{download: d, pivot: r.getPivot().ComputeHash(), servers: map[unitID][]*source{}}
 	d.swarm.announceUnits(s.config.Loop.Now())
-	r.announcePivot(func() { r.runStep(r.prepareStore, d.addUnits) })
+	s.config.Loop.Post(func() {
+		if d.isRunning {
+			attempt.Announce(func() { r.runStep(r.prepareStore, d.addUnits) })
+		}
+	})
 	return r
 }
 
@@ -112,7 +121,6 @@ func (r *restore) finishUnits(err error) {
 	case len(r.refused) > max(maxRefusedChains, int(r.getPivot().ManifestRoot.Count/2)):
 		r.Abandon(fmt.Errorf("%w of %d chains", statesync.ErrNoSource, len(r.refused)))
 	default:
-		r.service.prefetched = nil // The commit deletes the pages that the pivot lacks.
 		var state *durable.State
 		r.runStep(func() (result outcome) {
 			state, result.err = r.commitPivot()
@@ -196,3 +204,27 @@ func (r *restore) Stop() {
 		}
 	}, func() {})
 }
+
+func (r *restore) getPivot() *protocol.Header { return &r.attempt.Pivot.Header }
+
+// ListSources implements statesync.Transfer.
+func (r *restore) ListSources() (keys []protocol.PublicKey) {
+	for _, holder := range r.download.sources.listHolders() {
+		keys = append(keys, holder.key)
+	}
+	return keys
+}
+
+// AddSource implements statesync.Transfer.
+func (r *restore) AddSource(key protocol.PublicKey) {
+	r.download.sources.addSource(key).hasPivot = true
+	r.download.requestUnits()
+}
+
+// IsAwaitingPeers implements statesync.Transfer.
+func (r *restore) IsAwaitingPeers() bool {
+	return r.download.isRunning && r.download.unfinishedCount > 0
+}
+
+// Abandon implements statesync.Transfer.
+func (r *restore) Abandon(err error) { r.download.fail(err) }

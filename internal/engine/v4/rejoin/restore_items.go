@@ -43,10 +43,6 @@ func decodeHeader(network *protocol.Network, pivot *protocol.Header, answer []by
 	return header, err
 }
 
-func newPieceUnit(index int, piece *manifest.Piece) *unit {
-	return newUnit(item{kind: itemPiece, index: uint64(index), estimatedBytes: int(piece.Root.Count) * chainBytes})
-}
-
 // startLoader returns the units of all pieces.
 func (r *restore) startLoader() (result outcome) {
 	config := &r.service.config
@@ -59,7 +55,7 @@ func (r *restore) startLoader() (result outcome) {
 	r.loader = loader
 	r.mutex.Unlock()
 	for index, piece := range r.header.outline.Pieces {
-		added := newPieceUnit(index, &piece)
+		added := newUnit(item{kind: itemPiece, index: uint64(index), estimatedBytes: int(piece.Root.Count) * chainBytes})
 		added.isLocal = r.findLocalPiece(&piece) >= 0
 		result.units = append(result.units, added)
 	}
@@ -130,15 +126,9 @@ func (r *restore) storeAnswers(items []item, answers [][]byte, failureCount int)
 }
 
 func (r *restore) planMaps(result *outcome, roots []durable.MapRoot) {
-	result.newBytes += sumBytes(roots)
-	roots = slices.DeleteFunc(roots, func(root durable.MapRoot) bool {
-		isStored := r.prefetched.containsRoot(&root)
-		if isStored {
-			r.pages.keepMap(root.ID)
-			result.doneBytes += root.Ref.Bytes
-		}
-		return isStored
-	})
+	for index := range roots {
+		result.newBytes += roots[index].Ref.Bytes
+	}
 	result.units = append(result.units, r.pages.planUnits(roots, true)...)
 }
 

@@ -254,7 +254,7 @@ func TestOutcomePieceAboveOneResponseIsContinued(t *testing.T) {
 	joiner := network.addNode(newMemoryDisk())
 	source := network.addNode(newMemoryDisk())
 	source.bytesPerSecond, joiner.bytesPerSecond = 1<<30, 1<<30
-	source.services[0].restore = &restore{transfer: transfer{attempt: newAttempt(network)}, header: new(savepointHeader), segments: map[uint64][]byte{}}
+	source.services[0].restore = &restore{attempt: newAttempt(network), header: new(savepointHeader), segments: map[uint64][]byte{}}
 	for index, segment := range segments {
 		source.services[0].restore.segments[uint64(10+index)] = segment
 	}

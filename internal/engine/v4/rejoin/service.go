@@ -47,8 +47,6 @@ type Service struct {
 	// restore is the latest one, until it ends. state is the result of the last that succeeded, until TakeState.
 	restore *restore
 	state   *durable.State
-	// prefetched is the result of a prefetch, until a restore commits or is canceled.
-	prefetched storedRoots
 	// downloads has those of the restore and of the repairs that are running.
 	downloads          []*download
 	isRenewalScheduled bool
@@ -61,7 +59,7 @@ func New(config Config) *Service {
 	s.pivots = statesync.New(statesync.Config{
 		Partition: config.Partition, Verifier: config.Verifier, Loop: config.Loop, Store: config.Store.Pages,
 		Sender: config.Sender, Budget: config.Budget, Logger: config.Logger, Rand: config.Rand, Options: config.Options,
-		NewTransfer: s.startTransfer, FirstTransferVersion: protocol.Version4,
+		NewTransfer: s.startRestore, FirstTransferVersion: protocol.Version4,
 	})
 	return s
 }
@@ -156,10 +154,7 @@ func (s *Service) TakeState() (state *durable.State) {
 }
 
 // CancelRestore implements engine.SnapshotSink.
-func (s *Service) CancelRestore() {
-	s.pivots.CancelRestore()
-	s.prefetched = nil
-}
+func (s *Service) CancelRestore() { s.pivots.CancelRestore() }
 
 // IsSearching implements engine.SnapshotSink.
 func (s *Service) IsSearching() bool { return s.pivots.IsSearching() }

@@ -177,22 +177,3 @@ func ComputeLeaves(data []byte) ([]manifest.Leaf, error) {
 	}
 	return append([]manifest.Leaf(nil), d.leaves...), nil
 }
-
-// VisitExtensions verifies that data is piece, and then calls visit for each of its chains whose entry has an extension.
-// The error wraps ErrInvalid.
-func VisitExtensions(piece *manifest.Piece, data []byte, visit func(protocol.ChainID, *v4.Extension)) error {
-	d := decoderPool.Get().(*decoder)
-	defer decoderPool.Put(d)
-	if err := d.decodeEntries(data); err != nil {
-		return err
-	}
-	if err := piece.Verify(d.leaves, &d.update); err != nil {
-		return fmt.Errorf("%w: %w", ErrInvalid, err)
-	}
-	for index := range d.details {
-		if extension := d.details[index].extension; extension != nil {
-			visit(d.leaves[index].Chain, extension)
-		}
-	}
-	return nil
-}
