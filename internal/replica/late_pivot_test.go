@@ -54,9 +54,10 @@ func launchBusyCluster(t *testing.T) *busyCluster {
 		}))
 		c.Schedule(100*time.Millisecond, submitOperations)
 	}
+	archiveStates := archive.recordStates()
 	submitOperations()
 	c.RunFor(3 * time.Second)
-	return &busyCluster{c, archive, archive.recordStates()}
+	return &busyCluster{c, archive, archiveStates}
 }
 
 // recordStates returns a map that receives the state of every chain after each batch that n applies while it serves.
