@@ -44,6 +44,7 @@ const (
 // partitions of a node share one, because they share its link. It reads no clock, and is
 // safe for concurrent use.
 type FlowController struct {
+	Joiners        JoinerSet
 	countBulkBytes func(protocol.PublicKey) uint64
 
 	mutex           sync.Mutex

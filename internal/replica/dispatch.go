@@ -40,6 +40,9 @@ func (r *Replica) dispatchMessage(from protocol.PublicKey, lane peer.Lane, paylo
 		r.recovery.handleAnswer(from, content)
 	case *pauseRequest:
 		r.pauses.handleRequest(from, content, r.config.Loop.Now())
+		if content.isPaused {
+			r.config.RestoreBudget.GetFlowController().Joiners.RecordNotice(from, r.config.Loop.Now())
+		}
 	case *catchup.Request:
 		r.server.HandleRequest(from, content)
 	case *catchup.Response:

@@ -182,10 +182,9 @@ func (f *Fetcher) chooseSource(isLastBatch bool, now time.Time) protocol.PublicK
 	if len(f.untried) == 0 {
 		return protocol.PublicKey{}
 	}
-	candidates := slices.DeleteFunc(slices.Clone(f.untried), func(key protocol.PublicKey) bool { return f.config.Flow.IsLastResort(key, now) })
-	if len(candidates) == 0 {
-		candidates = f.untried
-	}
+	candidates := avoidPeers(f.untried, func(key protocol.PublicKey) bool { return f.config.Flow.IsLastResort(key, now) })
+	// A joiner may lack the batches, and must verify their votes before it serves them.
+	candidates = avoidPeers(candidates, func(key protocol.PublicKey) bool { return f.config.Flow.Joiners.ContainsPeer(key, now) })
 	source := candidates[f.config.Rand.IntN(len(candidates))]
 	unmeasured, mayExplore := f.selectUnmeasured(candidates), isNewPass && !now.Before(f.explorationTime)
 	switch {
@@ -200,6 +199,14 @@ func (f *Fetcher) chooseSource(isLastBatch bool, now time.Time) protocol.PublicK
 	}
 	f.untried = slices.DeleteFunc(f.untried, func(key protocol.PublicKey) bool { return key == source })
 	return source
+}
+
+// avoidPeers returns the keys that isAvoided rejects, or all of them if there is none.
+func avoidPeers(keys []protocol.PublicKey, isAvoided func(protocol.PublicKey) bool) []protocol.PublicKey {
+	if preferred := slices.DeleteFunc(slices.Clone(keys), isAvoided); len(preferred) > 0 {
+		return preferred
+	}
+	return keys
 }
 
 func (f *Fetcher) selectUnmeasured(keys []protocol.PublicKey) []protocol.PublicKey {

@@ -40,6 +40,21 @@ func (f *fetcherFixture) sendRequest(isLastBatch bool, getResponse func(source b
 	}
 }
 
+func TestJoinersAreAskedLast(t *testing.T) {
+	f := newFetcherFixture(t)
+	for range 10 {
+		var sources []byte
+		for range 3 {
+			f.config.Flow.Joiners.RecordNotice(protocol.PublicKey{2}, f.now)
+			f.sendRequest(false, func(source byte) *Response {
+				sources = append(sources, source)
+				return &Response{From: 1}
+			})
+		}
+		require.EqualValues(t, 2, sources[2])
+	}
+}
+
 func TestOnePeerCannotClaimThatABatchIsPruned(t *testing.T) {
 	f := newFetcherFixture(t)
 	claimAsFirstPeer := func(source byte) *Response { return &Response{From: 1, Pruned: source == 1} }

@@ -93,7 +93,7 @@ func (d *download) takeUnit(queue *[]*unit, now time.Time) (taken *unit, chosen 
 		start = offset
 	}
 	usualHolder := chooseSource(holders, new(unit), offset, true)
-	mayExceedShare := d.swarm.mayExceedShare(now)
+	idle, mayExceedShare := d.swarm.chooseIdleSource(holders, offset, now), d.swarm.mayExceedShare(now)
 	bestIndex, bestPriority := 0, priorityOtherShare+1
 	for step := 0; step < len(*queue) && bestPriority > priorityOwnShare; step++ {
 		index := (start + step) % len(*queue)
@@ -101,7 +101,7 @@ func (d *download) takeUnit(queue *[]*unit, now time.Time) (taken *unit, chosen 
 		if len(queued.failedSources)+len(queued.awaitedSources) > 0 {
 			holder = chooseSource(holders, queued, offset, len(queued.awaitedSources) == 0)
 		}
-		if candidate, priority := d.swarm.chooseSource(queued, holder, offset, mayExceedShare); candidate != nil && priority < bestPriority {
+		if candidate, priority := d.swarm.chooseSource(queued, holder, idle, offset, mayExceedShare); candidate != nil && priority < bestPriority {
 			bestIndex, bestPriority, chosen = index, priority, candidate
 		}
 	}

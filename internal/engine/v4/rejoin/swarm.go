@@ -15,6 +15,8 @@ const (
 	survivorDelayFactor = 4
 	// quietTimeout is the time without an answer from a joiner after which their shares no longer limit requests.
 	quietTimeout = 500 * time.Millisecond
+	// maxIdleRequests bounds the open requests of a download at the nodes that have no quorum to vote with.
+	maxIdleRequests = 4
 )
 
 // swarm is the joiners that restore one pivot. Each unit belongs to the share of one of them, which fetches
@@ -23,6 +25,8 @@ const (
 type swarm struct {
 	download *download
 	pivot    protocol.Hash
+	// faultLimit is a third of the peers. With that many other joiners, no quorum is left.
+	faultLimit int
 	// joiners has the others. rank is the number of those whose key is below this node's.
 	joiners []*source
 	rank    int
@@ -87,6 +91,7 @@ func (s *swarm) handleAnnouncement(from protocol.PublicKey, message *announcemen
 // The priorities of a request, highest first.
 const (
 	priorityOwnShare = iota
+	priorityFromIdle
 	priorityFromJoiner
 	priorityOtherShare
 )
@@ -97,18 +102,46 @@ func (s *swarm) mayExceedShare(now time.Time) bool {
 		!slices.ContainsFunc(s.download.requests, func(pending *pendingRequest) bool { return !pending.isExpired && !pending.source.isJoiner })
 }
 
+// chooseIdleSource returns a holder that is no joiner, if so many peers restore that no batch can be certified, and
+// it should answer as soon as any joiner. Its CPU time is free, while the joiners' limits the rejoin. s may be nil.
+func (s *swarm) chooseIdleSource(holders []*source, offset int, now time.Time) *source {
+	if s == nil || len(s.joiners) == 0 {
+		return nil
+	}
+	d := s.download
+	if d.sources.flow.Joiners.CountPeers(now) < s.faultLimit {
+		return nil
+	}
+	requestCount := 0
+	idleHolders := slices.DeleteFunc(slices.Clone(holders), func(holder *source) bool { return d.sources.flow.Joiners.ContainsPeer(holder.key, now) })
+	for _, holder := range idleHolders {
+		requestCount += holder.requestCount
+	}
+	idle, joiner := chooseSource(idleHolders, new(unit), offset, false), chooseSource(s.joiners, new(unit), offset, false)
+	if idle == nil || requestCount >= maxIdleRequests || joiner != nil && idle.delay > 2*joiner.delay {
+		return nil
+	}
+	return idle
+}
+
 // chooseSource returns the source for requested, or nil, and the priority of that request. holder is the result of the
-// function of that name for the sources that have the pivot. s may be nil.
-func (s *swarm) chooseSource(requested *unit, holder *source, offset int, mayExceedShare bool) (chosen *source, priority int) {
+// function of that name for the sources that have the pivot, and idle that of chooseIdleSource. s may be nil.
+func (s *swarm) chooseSource(requested *unit, holder, idle *source, offset int, mayExceedShare bool) (chosen *source, priority int) {
 	if s == nil || len(s.joiners) == 0 {
 		return holder, priorityOwnShare
 	}
 	servers := s.servers[requested.id]
 	joiner := chooseSource(servers, requested, offset, false)
+	isOwnShare := len(servers) == 0 && int(requested.id%unitID(len(s.joiners)+1)) == s.rank
+	mayUseIdle := idle != nil && len(requested.failedSources)+len(requested.awaitedSources) == 0
 	switch {
+	case mayUseIdle && isOwnShare:
+		return idle, priorityOwnShare
+	case mayUseIdle:
+		return idle, priorityFromIdle
 	case joiner != nil && (holder == nil || joiner.delay <= survivorDelayFactor*holder.delay):
 		return joiner, priorityFromJoiner
-	case len(requested.failedSources) > 0 || len(servers) == 0 && int(requested.id%unitID(len(s.joiners)+1)) == s.rank:
+	case len(requested.failedSources) > 0 || isOwnShare:
 		return holder, priorityOwnShare
 	case holder != nil && (holder.isJoiner || mayExceedShare):
 		return holder, priorityOtherShare

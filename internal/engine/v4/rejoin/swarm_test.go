@@ -19,6 +19,19 @@ func runMassRestore(
 			awaited = append(awaited, joiner)
 		}
 	}
+	var sendNotices func()
+	sendNotices = func() { // Their replicas would.
+		joiners := network.nodes[sourceCount:]
+		for _, sender := range joiners {
+			for _, receiver := range joiners {
+				if sender != receiver && len(sender.results) < len(sender.services) {
+					receiver.budget.GetFlowController().Joiners.RecordNotice(sender.key, network.scheduler.Now())
+				}
+			}
+		}
+		network.scheduler.Schedule(500*time.Millisecond, sendNotices)
+	}
+	sendNotices()
 	for _, joiner := range awaited {
 		duration += joiner.waitForRestore()
 	}
@@ -26,6 +39,16 @@ func runMassRestore(
 		sentBytes += source.sentBytes
 	}
 	return duration, sentBytes
+}
+
+func TestJoinersTakeMoreFromTheOtherNodesOnlyWithoutAQuorum(t *testing.T) {
+	const stateBytes, nodeCount = 6 << 20, 13
+	state := newTestState(t, newMemoryDisk(), stateOptions{partitionCount: 1, chainCount: 600, recordBytes: stateBytes})
+	measureShare := func(joinerCount int) float64 {
+		_, sentBytes := runMassRestore(newTestNetwork(state, 1), nodeCount-joinerCount, joinerCount, nil)
+		return float64(sentBytes) / float64(joinerCount*stateBytes)
+	}
+	require.Greater(t, measureShare(5), 1.2*measureShare(4))
 }
 
 func TestJoinersServeEachOtherBeforeAnyHasFinished(t *testing.T) {
