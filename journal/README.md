@@ -21,8 +21,9 @@ An entry without a note applies to every protocol version. The code of versions 
 | [The inbox](inboxes.md) | Version 4 |
 | [The manifest and the rows of version 4](manifest-and-rows.md) | Version 4 |
 | [Savepoint files of version 4](savepoint-files.md) | Version 4 |
-| [The rejoin of version 4](rejoin-in-one-pass.md) | Version 4. A lone joiner now makes [two passes](records-first.md) |
-| [What a joiner of version 4 does before it is ready](records-first.md) | Version 4 |
+| [The rejoin of version 4](rejoin-in-one-pass.md) | Version 4 |
+| [What a joiner of version 4 does before it is ready](records-first.md) | Version 4. The two passes are superseded by [standby](standby.md) |
+| [One pass, with finished partitions on standby](standby.md) | Version 4 |
 | [Eight million chains on one node](eight-million-chains.md) | Version 4 |
 | [A wiped archive restores like a validator](archive-restore.md) | Version 4 |
 | [The cut check on nodes](cut-check.md) | Version 4 |
@@ -122,7 +123,7 @@ An entry without a note applies to every protocol version. The code of versions 
 | [Batches from before the trust root](trust-root-catch-up.md) | |
 | [The CPU time of a rejoin](rejoin-cpu.md) | Versions 1 to 3 |
 | [Replaying one chain at a time](replay-by-chain.md) | Versions 1 to 3 |
-| [The late pivot](late-pivot.md) | Versions 1 to 3. For version 4, see [records-first](records-first.md) |
+| [The late pivot](late-pivot.md) | Versions 1 to 3. For version 4, see [standby](standby.md) |
 | [Limits on requested checkpoints](requested-checkpoints.md) | Versions 1 to 3 |
 | [The cost of a joiner and of its sources](joiner-cost.md) | Versions 1 to 3 |
 | [Review of extents](extent-review.md) | Versions 1 to 3 |

@@ -7,7 +7,7 @@ import (
 )
 
 // VerifiedHeads passes the heads that a restore has verified to Open, which then need not
-// read and hash them again. It is safe for concurrent use. See docs/internals/bootstrap.md#late-pivot.
+// read and hash them again. It is safe for concurrent use. See docs/internals/earlier-versions.md#rejoin.
 type VerifiedHeads struct {
 	maxBytes int
 

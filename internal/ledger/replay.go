@@ -18,7 +18,7 @@ const replayPrefetchDistance, replayPrefetchBytes = 12, 512
 
 // ReplayTail executes a complete tail outside the loop, one chain at a time, and then
 // commits it and calls done. The Verifier must know the tail's epochs. The error wraps
-// ErrInvalidBatch if a batch is wrong. See docs/internals/bootstrap.md#replay.
+// ErrInvalidBatch if a batch is wrong. See docs/internals/earlier-versions.md#rejoin.
 func (l *Ledger) ReplayTail(tail *Tail, done func(error)) {
 	for index := range tail.batches {
 		var err error

@@ -8,7 +8,7 @@ import (
 )
 
 // The checkpoints for a joiner omit the changes of the last CheckpointInterval / minAgeDivisor.
-// See docs/internals/bootstrap.md#late-pivot.
+// See docs/internals/earlier-versions.md#rejoin.
 const minAgeDivisor = 12
 
 // serveJoiners follows each applied batch, so that the work for joiners yields to slow batches.

@@ -11,7 +11,7 @@ var errPrefetchLimit = errors.New("the prefetch has reached its limit")
 
 // Prefetch holds pages until Read is called for them, once each. A replay
 // needs most of those that were written recently, and a scan reads them for a
-// fraction of the cost of one lookup each. See docs/internals/bootstrap.md#replay.
+// fraction of the cost of one lookup each. See docs/internals/earlier-versions.md#rejoin.
 type Prefetch struct {
 	store  *PartitionStore
 	mutex  sync.Mutex

@@ -13,7 +13,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
-// savepointFactor multiplies the rate of savepoints for a joiner's late pivot. See docs/internals/bootstrap.md#late-pivot.
+// savepointFactor multiplies the rate of savepoints for a joiner's late pivot. See docs/internals/earlier-versions.md#rejoin.
 const savepointFactor = 5
 
 // Restore implements engine.SnapshotSink. It keeps the verified heads for the next Open.

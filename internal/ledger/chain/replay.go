@@ -8,7 +8,7 @@ import (
 
 // Replayer re-executes a run of certified blocks of one chain. Unlike a Draft, it
 // rewrites each page of recent channels once, reads no cold channel, and computes only the
-// last state hash. That hash covers the effects of the whole run. See docs/internals/bootstrap.md#replay.
+// last state hash. That hash covers the effects of the whole run. See docs/internals/earlier-versions.md#rejoin.
 //
 // The zero Replayer is ready for Start, and can be reused. After an error, only Start is valid.
 type Replayer struct {

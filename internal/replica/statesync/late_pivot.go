@@ -11,7 +11,7 @@ import (
 
 // A partition must execute every batch after its pivot, and most of a download is records and cold
 // channels, which rarely change. So an empty partition of a busy network fetches those under a
-// preliminary pivot, and the rest under a late one. See docs/internals/bootstrap.md#late-pivot.
+// preliminary pivot, and the rest under a late one. See docs/internals/earlier-versions.md#rejoin.
 
 const (
 	// minBatchesPerSecond is twice the rate of an idle partition.
