@@ -4,7 +4,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
-// BuildCheckpoint returns the next checkpoint block and advances d past it. It drops
+// BuildCheckpoint returns the next checkpoint block and advances d past it. Outside a drain, it drops
 // the outcomes that are past their retention, and may move recent channels. Pending
 // messages never prevent a checkpoint (P4): the outbox becomes its unfinished record.
 func (d *Draft) BuildCheckpoint(context *Context) (*protocol.Block, error) {
@@ -42,11 +42,14 @@ func (e *executor) prepareCheckpoint(c *Chain) (protocol.Block, error) {
 	if err := e.flushOutcomes(c); err != nil {
 		return protocol.Block{}, err
 	}
-	if err := e.dropOutcomes(c, e.context.Timestamp.Add(-e.context.Network.OutcomeRetention)); err != nil {
-		return protocol.Block{}, err
-	}
-	if err := e.moveRecentChannels(c); err != nil {
-		return protocol.Block{}, err
+	// Payments wait for a drain, and the conversion omits old outcomes and all channels anyway.
+	if !e.context.IsDraining {
+		if err := e.dropOutcomes(c, e.context.Timestamp.Add(-e.context.Network.OutcomeRetention)); err != nil {
+			return protocol.Block{}, err
+		}
+		if err := e.moveRecentChannels(c); err != nil {
+			return protocol.Block{}, err
+		}
 	}
 	block := c.newBlock(c.ComputeStateHash())
 	block.Checkpoint = c.describeCheckpoint()

@@ -40,9 +40,8 @@ func computeRecentChannelLimit(id protocol.ChainID, coldCount uint64) uint64 {
 
 // moveRecentChannels moves up to maxMovedChannels of c, a new copy of a chain, to its
 // cold map if the recent map exceeds its limit. It continues where the last call stopped.
-// A drain moves none: payments wait for it, and the conversion deletes all channels.
 func (e *executor) moveRecentChannels(c *Chain) error {
-	if e.context.IsDraining || c.roots[MapRecentChannels].Count() <= computeRecentChannelLimit(c.id, c.roots[MapColdChannels].Count()) {
+	if c.roots[MapRecentChannels].Count() <= computeRecentChannelLimit(c.id, c.roots[MapColdChannels].Count()) {
 		return nil
 	}
 	first := encodeChannelKey(c.state.NextMovedPeer)
