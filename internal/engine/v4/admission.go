@@ -63,6 +63,8 @@ func (s *sender) IsKeyInUse(operation *protocol.Operation) bool {
 
 func (s *sender) GetDetails(protocol.ChainID) *account.Details { return s.details }
 
+func (s *sender) GetRecordsRoot(protocol.ChainID) merkle.Ref { return s.details.Records }
+
 func (s *sender) OpenRecordPages(id protocol.ChainID) merkle.PageSource {
 	return s.state.store.OpenRecordPages(id)
 }

@@ -26,6 +26,7 @@ type testChain struct {
 }
 
 func (*testChain) GetDetails(protocol.ChainID) *account.Details       { panic("the draft has its details") }
+func (*testChain) GetRecordsRoot(protocol.ChainID) merkle.Ref         { panic("the draft has its details") }
 func (*testChain) OpenRecordPages(protocol.ChainID) merkle.PageSource { return nil }
 
 func newTestChain(kind protocol.ChainKind) *testChain {

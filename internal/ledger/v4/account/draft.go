@@ -1,6 +1,7 @@
 package account
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/corvane-pay/cairn/internal/ledger/v4/idempotency"
@@ -27,9 +28,11 @@ func (d *Details) RestrictsPayments() bool { return len(d.Holds) > 0 || d.Recove
 
 // Source supplies what a row does not hold.
 type Source interface {
-	// GetDetails returns the details of a chain whose ExtensionHash is not zero.
+	// GetDetails returns the details of a chain whose ExtensionHash is not zero. It may return nil if those are only stored records.
 	GetDetails(chain protocol.ChainID) *Details
-	// OpenRecordPages returns the store that will hold the record pages of a chain that has no details yet.
+	// GetRecordsRoot returns the root of the records of a chain for which GetDetails returns nil.
+	GetRecordsRoot(chain protocol.ChainID) merkle.Ref
+	// OpenRecordPages returns the store of the record pages of a chain for which GetDetails returns nothing.
 	OpenRecordPages(chain protocol.ChainID) merkle.PageSource
 }
 
@@ -76,7 +79,7 @@ func (d *Draft) hasOwner() bool {
 	return d.Kind == protocol.ChainAccount || d.Kind == protocol.ChainRelay
 }
 
-// GetDetails returns the current details, which the caller must not modify.
+// GetDetails returns the current details, which the caller must not modify. They may lack the records, which LoadDetails adds.
 func (d *Draft) GetDetails(source Source) *Details {
 	switch {
 	case d.changed != nil:
@@ -84,7 +87,16 @@ func (d *Draft) GetDetails(source Source) *Details {
 	case d.ExtensionHash.IsZero():
 		return &noDetails
 	}
-	return source.GetDetails(d.Chain)
+	return cmp.Or(source.GetDetails(d.Chain), &noDetails)
+}
+
+// LoadDetails is GetDetails with the records. The result may be buffer.
+func (d *Draft) LoadDetails(source Source, buffer *Details) *Details {
+	if details := d.GetDetails(source); details != &noDetails || d.ExtensionHash.IsZero() {
+		return details
+	}
+	*buffer = d.copyDetails(source)
+	return buffer
 }
 
 // getRestrictions is GetDetails for a caller that reads only the holds and the pending recovery.
@@ -100,7 +112,11 @@ func (d *Draft) copyDetails(source Source) Details {
 	if details := d.GetDetails(source); details != &noDetails {
 		return *details
 	}
-	return *NewDetails(&v4.Extension{}, source.OpenRecordPages(d.Chain))
+	var extension v4.Extension
+	if !d.ExtensionHash.IsZero() {
+		extension.Records = source.GetRecordsRoot(d.Chain)
+	}
+	return *NewDetails(&extension, source.OpenRecordPages(d.Chain))
 }
 
 func (d *Draft) editDetails(source Source) *Details {

@@ -16,8 +16,9 @@ import (
 // chainSet holds the current version of each chain. It is the account.Source of their drafts.
 type chainSet struct {
 	table *rows.Table
-	// details has an element for each available chain whose ExtensionHash is not zero.
+	// details has an element for each available chain whose ExtensionHash is not zero, unless roots has it.
 	details cpucache.Map[protocol.ChainID, *account.Details]
+	roots   recordRoots
 	// restricted holds the chains whose details restrict payments. The payments of the others do not read their details.
 	restricted map[protocol.ChainID]bool
 	// unavailable holds the error of each chain whose row, if it has one, must not be used.
@@ -40,6 +41,19 @@ func newChainSet(pages Pages) chainSet {
 func (s *chainSet) GetDetails(chain protocol.ChainID) *account.Details {
 	details, _ := s.details.Get(chain)
 	return details
+}
+
+// GetRecordsRoot implements account.Source.
+func (s *chainSet) GetRecordsRoot(chain protocol.ChainID) merkle.Ref {
+	slot, _ := s.table.Find(chain)
+	return s.roots.getRoot(slot)
+}
+
+// setRecordsRoot replaces the details of a chain whose extension has only the stored records with root.
+func (s *chainSet) setRecordsRoot(chain protocol.ChainID, root merkle.Ref) {
+	slot, _ := s.table.Find(chain)
+	s.roots.setRoot(slot, root)
+	s.details.Delete(chain)
 }
 
 // OpenRecordPages implements account.Source.

@@ -98,7 +98,7 @@ func (e *Execution) saveCheckpoint(c *change, leaf manifest.Leaf, saver Saver) {
 		saver.OmitChain(leaf, cmp.Or(first.height, e.header.Height))
 		return
 	}
-	snapshot, details := &e.scratch.snapshot, c.draft.GetDetails(&p.chains)
+	snapshot, details := &e.scratch.snapshot, c.draft.LoadDetails(&p.chains, &e.scratch.details)
 	*snapshot = newSnapshot(&c.draft.Row, details, e.records[c.recordStart:c.recordEnd])
 	saver.SaveChain(snapshot, leaf.Hash, details.RecordMap)
 }

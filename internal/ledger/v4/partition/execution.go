@@ -90,6 +90,7 @@ type executionScratch struct {
 	outgoing        []v4.Range
 	payments        protocol.PaymentList
 	snapshot        v4.Snapshot
+	details         account.Details
 }
 
 func newBatchError(format string, arguments ...any) error {

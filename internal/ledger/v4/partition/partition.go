@@ -91,7 +91,11 @@ func (p *Partition) ListUnavailable() []protocol.ChainID { return p.chains.listU
 
 // ReleaseRecords drops from memory the record pages that chain shares with saved, whose pages are all stored.
 func (p *Partition) ReleaseRecords(chain protocol.ChainID, saved merkle.Map) {
-	if details := p.chains.GetDetails(chain); details != nil {
+	switch details := p.chains.GetDetails(chain); {
+	case details == nil:
+	case hasOnlyRecords(details.Extension) && details.Records == saved.Root():
+		p.chains.setRecordsRoot(chain, details.Records)
+	default:
 		released := *details
 		released.RecordMap = details.RecordMap.ReleaseWithRoot(saved)
 		p.chains.setDetails(chain, &released)

@@ -21,7 +21,10 @@ func (p *Partition) ReadChain(chain protocol.ChainID) (v4.Row, *account.Details,
 		return v4.Row{}, nil, fmt.Errorf("%w %d", ErrUnknownChain, chain)
 	}
 	draft := account.Draft{Row: *p.chains.table.GetRow(slot)}
-	return draft.Row, draft.GetDetails(&p.chains), nil
+	if draft.ExtensionHash.IsZero() {
+		return draft.Row, draft.GetDetails(&p.chains), nil
+	}
+	return draft.Row, draft.LoadDetails(&p.chains, new(account.Details)), nil
 }
 
 // OperationStatus is what a partition can prove about an operation ID of one of its chains.

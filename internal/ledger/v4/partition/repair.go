@@ -69,6 +69,9 @@ func (r *Repair) setCheckpoint(unfinished v4.UnfinishedRef, record []v4.Message)
 // GetDetails implements account.Source.
 func (r *Repair) GetDetails(protocol.ChainID) *account.Details { return r.details }
 
+// GetRecordsRoot implements account.Source, which never calls it.
+func (*Repair) GetRecordsRoot(protocol.ChainID) merkle.Ref { return merkle.Ref{} }
+
 // OpenRecordPages implements account.Source.
 func (r *Repair) OpenRecordPages(chain protocol.ChainID) merkle.PageSource {
 	return r.config.Pages.OpenRecordPages(chain)

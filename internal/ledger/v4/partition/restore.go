@@ -42,12 +42,19 @@ type Restorer struct {
 	// mutex guards partition and streams during step 1.
 	mutex   sync.Mutex
 	streams *stream.Rebuilder
+	// roots holds the chains whose extension has only records, until SetChains knows their slots.
+	roots []chainRoot
 
 	// nextHeight is that of the next batch of the tail, and lastHash the hash of the one before it, once there is one.
 	nextHeight protocol.BatchHeight
 	lastHash   v4.Hash
 	replayer   blockReplayer
 	scratch    replayScratch
+}
+
+type chainRoot struct {
+	chain protocol.ChainID
+	root  merkle.Ref
 }
 
 type replayScratch struct {
@@ -140,13 +147,15 @@ func (r *Restorer) AddSnapshot(snapshot *v4.Snapshot) {
 	}
 	p := r.partition
 	var details *account.Details
-	if snapshot.Extension != nil {
+	if snapshot.Extension != nil && !hasOnlyRecords(*snapshot.Extension) {
 		details = account.NewDetails(snapshot.Extension, p.config.Pages.OpenRecordPages(snapshot.Chain))
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if details != nil {
 		p.chains.setDetails(snapshot.Chain, details)
+	} else if snapshot.Extension != nil {
+		r.roots = append(r.roots, chainRoot{snapshot.Chain, snapshot.Extension.Records})
 	}
 	if len(snapshot.Unfinished) > 0 {
 		r.streams.AddMessages(snapshot.Unfinished)
@@ -166,6 +175,10 @@ func (r *Restorer) SetChains(tree *manifest.Tree, table *rows.Table, unavailable
 		return err
 	}
 	p.manifest, p.chains.table = tree, table
+	for _, added := range r.roots {
+		p.chains.setRecordsRoot(added.chain, added.root)
+	}
+	r.roots = nil
 	p.chains.refusedAtRestore = maps.Clone(unavailable)
 	for chain, cause := range unavailable {
 		p.chains.disableChain(chain, cause)

@@ -1,0 +1,31 @@
+package partition
+
+import (
+	"github.com/corvane-pay/cairn/internal/ledger/v4/rows"
+	"github.com/corvane-pay/cairn/internal/protocol/merkle"
+	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
+)
+
+const rootsPerPage = 256
+
+// recordRoots holds, by slot, the root of the stored records of each chain whose extension has nothing else.
+// That is the usual extension, and takes a seventh of the memory of its account.Details. The roots of other chains are stale or zero.
+type recordRoots struct{ pages []*[rootsPerPage]merkle.Ref }
+
+func (r *recordRoots) getRoot(slot rows.Slot) merkle.Ref {
+	return r.pages[slot/rootsPerPage][slot%rootsPerPage]
+}
+
+func (r *recordRoots) setRoot(slot rows.Slot, root merkle.Ref) {
+	index := int(slot / rootsPerPage)
+	r.pages = append(r.pages, make([]*[rootsPerPage]merkle.Ref, max(index+1-len(r.pages), 0))...)
+	if r.pages[index] == nil {
+		r.pages[index] = new([rootsPerPage]merkle.Ref)
+	}
+	r.pages[index][slot%rootsPerPage] = root
+}
+
+func hasOnlyRecords(extension v4.Extension) bool {
+	extension.Records = merkle.Ref{}
+	return extension.IsZero()
+}
