@@ -113,7 +113,7 @@ func (s *saver) SaveChain(snapshot *v4.Snapshot, hash v4.Hash, records merkle.Ma
 	s.current.changes.AddSnapshot(snapshot, hash)
 	delete(s.omitted, leaf.Chain)
 	hasSurplusPages := len(s.surplusPages[durable.RecordsOf(leaf.Chain)]) > 0
-	if getRecordsRoot(snapshot) != s.stored.records[leaf.Chain] || s.hasPendingRecords(leaf.Chain) || hasSurplusPages {
+	if getRecordsRoot(snapshot) != s.stored.getRoot(durable.RecordsOf(leaf.Chain)) || s.hasPendingRecords(leaf.Chain) || hasSurplusPages {
 		s.current.maps[durable.RecordsOf(leaf.Chain)] = pendingMap{records, leaf}
 		s.pendingRecords[leaf.Chain] = s.current
 	}
@@ -232,13 +232,13 @@ func (s *saver) finishWrite(write *savepointWrite) {
 		if write.unreadable[change.ID] != nil {
 			continue
 		}
-		s.stored.setRoot(change.ID, change.Current.Root())
 		delete(s.surplusPages, change.ID)
 		if isOfChain {
 			state.partition.ReleaseRecords(id, change.Current)
 		} else if change.ID == durable.Inbox {
 			state.partition.Inbox().Release(change.Current)
 		}
+		s.stored.setRoot(change.ID, change.Current.Root())
 	}
 	state.mutex.Unlock()
 	for _, change := range write.mapChanges {

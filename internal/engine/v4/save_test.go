@@ -35,6 +35,7 @@ func TestChainWithUnreadableRecordsIsUnsavedWithItsLatestLeaf(t *testing.T) {
 	store := openMemoryStore(t)
 	s := &saver{state: &chainState{store: store}, current: newPendingSavepoint(), omitted: map[protocol.ChainID]bool{}}
 	s.pendingRecords = map[protocol.ChainID]*pendingSavepoint{}
+	s.stored.getKnownRoot = func(protocol.ChainID) merkle.Ref { return merkle.Ref{} }
 	absentRoot := merkle.Ref{Hash: merkle.Hash{1}, Count: 1, Bytes: 100}
 	records := merkle.OpenMap(v4.RecordsLayout, absentRoot, store.OpenRecordPages(id))
 	snapshot := &v4.Snapshot{Row: v4.Row{Chain: id}, Extension: &v4.Extension{Records: absentRoot}}

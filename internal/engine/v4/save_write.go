@@ -13,13 +13,25 @@ import (
 
 // storedRoots holds the versions that the next save of each map is compared with.
 type storedRoots struct {
-	records map[protocol.ChainID]merkle.Ref
+	// records has the roots that differ from those of getKnownRoot, which are the partition's.
+	records      map[protocol.ChainID]merkle.Ref
+	getKnownRoot func(protocol.ChainID) merkle.Ref
 	// partitionMaps has the maps that belong to no chain.
 	partitionMaps map[durable.MapID]merkle.Ref
 }
 
+// newStoredRoots frees loaded.RecordRoots.
 func newStoredRoots(loaded *durable.State) storedRoots {
-	s := storedRoots{records: loaded.RecordRoots, partitionMaps: map[durable.MapID]merkle.Ref{}}
+	s := storedRoots{
+		records: map[protocol.ChainID]merkle.Ref{}, getKnownRoot: loaded.Restorer.GetRootLookup(), partitionMaps: map[durable.MapID]merkle.Ref{},
+	}
+	for chain, root := range loaded.RecordRoots {
+		s.setRoot(durable.RecordsOf(chain), root)
+	}
+	for _, missing := range loaded.Missing {
+		s.setRoot(durable.RecordsOf(missing.Chain), loaded.RecordRoots[missing.Chain])
+	}
+	loaded.RecordRoots = nil
 	for _, root := range durable.ListPartitionMaps(new(loaded.Restorer.State())) {
 		s.partitionMaps[root.ID] = root.Ref
 	}
@@ -27,15 +39,19 @@ func newStoredRoots(loaded *durable.State) storedRoots {
 }
 
 func (s *storedRoots) getRoot(id durable.MapID) merkle.Ref {
-	if chain, isOfChain := id.FindChain(); isOfChain {
-		return s.records[chain]
+	chain, isOfChain := id.FindChain()
+	if !isOfChain {
+		return s.partitionMaps[id]
 	}
-	return s.partitionMaps[id]
+	if root, differs := s.records[chain]; differs {
+		return root
+	}
+	return s.getKnownRoot(chain)
 }
 
 func (s *storedRoots) setRoot(id durable.MapID, root merkle.Ref) {
 	switch chain, isOfChain := id.FindChain(); {
-	case isOfChain && root.IsZero():
+	case isOfChain && root == s.getKnownRoot(chain):
 		delete(s.records, chain)
 	case isOfChain:
 		s.records[chain] = root

@@ -112,7 +112,7 @@ func (s *scrubber) scrubRecords(chains manifest.Range) error {
 	for _, leaf := range leaves {
 		id := leaf.Chain
 		state.mutex.RLock()
-		root, height := s.saver.stored.records[id], state.certificate.Header.Height
+		root, height := s.saver.stored.getRoot(durable.RecordsOf(id)), state.certificate.Header.Height
 		if len(s.saver.queue) > 0 {
 			height = s.saver.queue[0].description.Height - 1
 		}

@@ -122,7 +122,9 @@ func (l *Loader) Finish(incomplete []protocol.ChainID) (*State, error) {
 	if err := l.state.Restorer.SetChains(loaded.Tree, loaded.Table, causes); err != nil {
 		return nil, err
 	}
-	return new(l.state), nil
+	state := l.state
+	l.state.RecordRoots, l.newRoots = nil, nil // l can outlive the load.
+	return &state, nil
 }
 
 // LoadLatest verifies and loads the latest savepoint, which must exist. It converts one of version 3. config.Pages is normally s. runParallel is

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"github.com/corvane-pay/cairn/internal/ledger/v4/rows"
+	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 )
@@ -9,10 +10,13 @@ import (
 const rootsPerPage = 256
 
 // recordRoots holds, by slot, the root of the stored records of each chain whose extension has nothing else.
-// That is the usual extension, and takes a seventh of the memory of its account.Details. The roots of other chains are stale or zero.
+// That is the usual extension, and takes a seventh of the memory of its account.Details. Another chain keeps its last such root, or has none.
 type recordRoots struct{ pages []*[rootsPerPage]merkle.Ref }
 
 func (r *recordRoots) getRoot(slot rows.Slot) merkle.Ref {
+	if slot/rootsPerPage >= rows.Slot(len(r.pages)) || r.pages[slot/rootsPerPage] == nil {
+		return merkle.Ref{}
+	}
 	return r.pages[slot/rootsPerPage][slot%rootsPerPage]
 }
 
@@ -23,6 +27,12 @@ func (r *recordRoots) setRoot(slot rows.Slot, root merkle.Ref) {
 		r.pages[index] = new([rootsPerPage]merkle.Ref)
 	}
 	r.pages[index][slot%rootsPerPage] = root
+}
+
+// GetRootLookup returns a function with the latest root that the savepoint or ReleaseRecords has given for a chain with no other
+// details, or else zero. A Saver need not repeat those roots. The function reads the partition, and needs SetChains.
+func (r *Restorer) GetRootLookup() func(protocol.ChainID) merkle.Ref {
+	return r.partition.chains.GetRecordsRoot
 }
 
 func hasOnlyRecords(extension v4.Extension) bool {
