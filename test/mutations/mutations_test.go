@@ -18,7 +18,7 @@ var shouldRunMutations = flag.Bool("mutations.run", false, "run TestEachMutation
 type mutation struct {
 	name         string
 	substitution Substitution
-	// testName may continue with a slash and a pattern for subtests.
+	// testName may continue with a slash and a pattern for subtests, and then with a space and flags.
 	testDirectory, testName string
 	// expectedOutput is a regular expression that distinguishes the bug from other failures of the test.
 	expectedOutput string
@@ -29,7 +29,7 @@ func TestEachMutationMatchesTheSource(t *testing.T) {
 		t.Run(m.name, func(t *testing.T) {
 			overlay := NewOverlay(t)
 			overlay.ApplySubstitution(m.substitution)
-			functionName, _, _ := strings.Cut(m.testName, "/")
+			functionName, _, _ := strings.Cut(strings.Fields(m.testName)[0], "/")
 			testSources := slices.Collect(maps.Values(overlay.readSources(m.testDirectory, "*_test.go")))
 			isDeclared := strings.Contains(strings.Join(testSources, ""), "func "+functionName+"(")
 			require.True(t, isDeclared, "%s has no test %s", m.testDirectory, functionName)
@@ -47,12 +47,11 @@ func TestEachMutationFailsItsTest(t *testing.T) {
 			t.Parallel()
 			overlay := NewOverlay(t)
 			overlay.ApplySubstitution(m.substitution)
-			testPattern := "^" + strings.ReplaceAll(m.testName, "/", "$/^") + "$"
+			testName, testFlags, _ := strings.Cut(m.testName, " ")
+			testPattern := "^" + strings.ReplaceAll(testName, "/", "$/^") + "$"
 			command := exec.CommandContext(t.Context(), "go", "test", "-C", overlay.ModuleRoot,
 				"-count=1", "-failfast", "-vet=off", "-run", testPattern, "./"+m.testDirectory)
-			if m.testDirectory == simulatorDirectory && m.substitution.Directory == deliveryDirectory {
-				command.Args = append(command.Args, "-sim.version", "3") // No later version runs that package.
-			}
+			command.Args = append(command.Args, strings.Fields(testFlags)...)
 			// GOFLAGS also applies to an executable that the test builds. The other variables discard what a failed test keeps.
 			command.Env = append(os.Environ(),
 				"GOFLAGS="+os.Getenv("GOFLAGS")+" -overlay="+overlay.WriteFiles(), "TMPDIR="+temporaryDirectory, "RAPID_NOFAILFILE=true")

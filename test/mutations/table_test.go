@@ -172,7 +172,7 @@ var mutations = []mutation{
 					return err
 				})
 			}`},
-		simulatorDirectory, "TestPaymentsSettleWithinABoundDuringAnAttackOnDelivery/replay", `is not less than or equal to "1s"`,
+		simulatorDirectory, "TestPaymentsSettleWithinABoundDuringAnAttackOnDelivery/replay -sim.version 3", `is not less than or equal to "1s"`,
 	},
 	{
 		"a member leads twice in a cycle",
@@ -182,12 +182,12 @@ var mutations = []mutation{
 	{
 		"withheld messages cause no suspicion",
 		Substitution{deliveryDirectory, `s\.isSuspecting = true`, ``},
-		simulatorDirectory, "TestPaymentsSettleWithinABoundDuringAnAttackOnDelivery/withheld_messages", `is not less than or equal to "10s"`,
+		simulatorDirectory, "TestPaymentsSettleWithinABoundDuringAnAttackOnDelivery/withheld_messages -sim.version 3", `is not less than or equal to "10s"`,
 	},
 	{
 		"a leader keeps its term for a second slot",
 		Substitution{consensusDirectory, `epoch\.GetLeaderTerm\(\)\.Milliseconds\(\)`, `2*${0}`},
-		simulatorDirectory, "TestBacklogOfAThrottlingLeaderEndsWithItsTerm", `the backlog outlasts the term`,
+		simulatorDirectory, "TestBacklogOfAThrottlingLeaderEndsWithItsTerm -sim.version 3", `the backlog outlasts the term`,
 	},
 	{
 		"no bound on a voter index",
