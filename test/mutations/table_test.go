@@ -66,7 +66,7 @@ var mutations = []mutation{
 	},
 	{
 		"a listed signature counts for another key or signature",
-		Substitution{replicaDirectory, ` && j\.checks\[index\] == check`, ``},
+		Substitution{replicaDirectory, ` && early\.group\.checks\[early\.index\] == check`, ``},
 		replicaDirectory, "TestVerdictDependsOnTheExecutedSignatureAndNotOnTheListedOne", `Expected error with "invalid signature" in chain but got nil`,
 	},
 	{
