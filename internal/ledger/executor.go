@@ -55,7 +55,7 @@ func (x *batchExecutor) runChanges(execution *Execution, apply changeFunc) {
 	}
 }
 
-// runTask applies its changes one group at a time. See docs/internals/architecture.md#memory.
+// runTask applies its changes one group at a time. See docs/internals/earlier-versions.md#memory.
 func (x *batchExecutor) runTask(execution *Execution, task int, apply changeFunc) {
 	offset := task * changesPerTask
 	changes := execution.changes[offset:min(offset+changesPerTask, len(execution.changes))]

@@ -9,7 +9,7 @@ import (
 )
 
 // preloader loads chains before their first use, which would otherwise wait for a store
-// lookup. It reads one chunk at a time outside the loop. See docs/internals/architecture.md#memory.
+// lookup. It reads one chunk at a time outside the loop. See docs/internals/earlier-versions.md#memory.
 type preloader struct {
 	config *Config
 	pages  *chainStore

@@ -2,7 +2,7 @@ package ledger
 
 // slotSlab allocates slots in arrays and reuses those of evicted chains. The
 // garbage collector follows pointers into a few large objects much faster than
-// pointers to many small ones. See docs/internals/architecture.md#memory.
+// pointers to many small ones. See docs/internals/earlier-versions.md#memory.
 type slotSlab struct {
 	unused         []*chainSlot
 	allocatedCount int

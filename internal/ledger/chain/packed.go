@@ -10,7 +10,7 @@ import (
 // Packed is an immutable version of a chain in the form that a ledger keeps in
 // memory. The garbage collector pays for each object, and a small chain with an
 // empty outbox is only one. The encoding is never stored or sent. The zero Packed
-// is no version. See docs/internals/architecture.md#memory.
+// is no version. See docs/internals/earlier-versions.md#memory.
 type Packed struct {
 	// state is what a block rewrites: the scalars, the shapes of all maps but the outbox,
 	// and the pages of listVolatileRoots.

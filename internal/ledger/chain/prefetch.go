@@ -20,7 +20,7 @@ type ColdPageCache interface {
 
 // Prefetcher reads the channels that the next blocks of many drafts will use. It advances all
 // lookups together, so that their cache misses overlap. It does no I/O and changes no result:
-// a block itself reads whatever was not in memory. See docs/internals/architecture.md#memory.
+// a block itself reads whatever was not in memory. See docs/internals/earlier-versions.md#memory.
 //
 // The zero Prefetcher is ready to use.
 type Prefetcher struct {
