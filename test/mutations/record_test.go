@@ -10,9 +10,9 @@ var recordChecks = map[string]string{
 	"a resolved hold stays open":                         "check_execution",
 	"a declined payment uses its key":                    "check_execution",
 	"the outcome log prevents no repetition":             "check_execution",
-	"a rebuild drops one message of each record":         "check_(delivery|progress)",
 	"a chain of version 4 continues after a failed save": "check_progress",
-	"no fence for reads":                                 "check_monotonic_reads",
+	"a node forwards to the host of another validator":   "check_reads",
+	"a forwarded stream omits messages":                  "check_(certificates|watches)",
 }
 
 // listMutations returns every bug with each test that must detect it.

@@ -96,7 +96,7 @@ def stop_clients(session, readers):
 def create_record(arguments, output_directory):
     session = Session(arguments.binary, output_directory, arguments.seed)
     try:
-        session.start_network(arguments.topology, 3 if arguments.upgrade else 4)
+        session.start_network(arguments.topology, 3 if arguments.upgrade else 4, arguments.network_flags)
         workload = Workload(session, arguments.rate)
         readers = Readers(session, workload)
         workload.start_threads()
@@ -148,6 +148,7 @@ def parse_arguments():
     parser.add_argument("--rounds", type=int, help="the number of faults (default: each once)")
     parser.add_argument("--rate", type=float, default=120, help="groups of racing operations per second")
     parser.add_argument("--falsify", action="store_true", help="also require that the checks reject altered copies of the record")
+    parser.add_argument("network_flags", nargs="*", help='after "--", further flags of "cairn localnet up"')
     return parser.parse_args()
 
 

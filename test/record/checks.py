@@ -226,7 +226,7 @@ def find_state_errors(record, ledger, call, counts):
         expected = describe_state(state, batch["version"])
         # The conversion changes each state hash without a block, in the state after the last batch of version 3.
         next_version = batches[min(batch["height"], len(batches) - 1)]["version"]
-        if state.batch_height and batches[state.batch_height - 1]["version"] == next_version:
+        if state.version == next_version:
             expected["stateHash"] = state.state_hash
         if differences := {name: value for name, value in expected.items() if actual.get(name, value) != value}:
             yield f"chain {chain} differs from {differences}"

@@ -16,6 +16,7 @@ VALIDATOR_FAULTS = (
     "wipe_one_node",
     "interrupt_rejoin",
     "roll_back",
+    "roll_back_in_isolation",
     "cut_off",
     "fill_disk",
     "fail_writes",
@@ -115,6 +116,17 @@ class Faults:
         self.probe_validator(generator, index, generator.choice((0.3, 2, 7)))
         self.apply_fault("rollback", [index])
         self.probe_validator(generator, index, 1.5)
+
+    def roll_back_in_isolation(self, generator, index):
+        """A validator that reaches no peer cannot catch up, so only its refusal keeps its reads monotonic."""
+        self.apply_fault("backup", [index])
+        self.session.wait_for_batches(10)
+        self.probe_validator(generator, index, 0.5)
+        self.apply_fault("partition", [index])
+        self.apply_fault("rollback", [index])
+        self.probe_validator(generator, index, 2)
+        self.apply_fault("heal", [index])
+        self.probe_validator(generator, index, 1)
 
     def cut_off(self, generator, index):
         self.apply_fault("partition", [index])

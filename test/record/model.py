@@ -37,6 +37,7 @@ class State:
     batch_height: int = 0
     block_hash: str = ""
     state_hash: str = ""
+    version: int = 0
 
     def compute_held_amount(self):
         return sum(leg["amount"] for hold in self.holds.values() for leg in hold["legs"])
@@ -121,7 +122,11 @@ class BlockExecution:
         if previous.block_hash and not is_linked:
             self.report_violation(f"it does not follow block {previous.height}")
         self.update_state(
-            height=block["height"], batch_height=self.batch["height"], block_hash=block["hash"], state_hash=block["stateHash"]
+            height=block["height"],
+            batch_height=self.batch["height"],
+            block_hash=block["hash"],
+            state_hash=block["stateHash"],
+            version=self.batch["version"],
         )
         self.ledger.states[self.chain].append(self.state)
         self.ledger.blocks[self.chain].append((self.batch["height"], block))

@@ -22,7 +22,7 @@ func TestRecordedAnswersKeepThePromises(t *testing.T) {
 	executable, err := os.Executable()
 	require.NoError(t, err)
 	checker := exec.CommandContext(t.Context(), python, "-B", "check_promises.py", "--binary", executable,
-		"--seed", "1", "--faults", "roll_back,stop_chain,wipe_all_in_turn", "--falsify")
+		"--seed", "1", "--topology", "sharded", "--faults", "roll_back_in_isolation,stop_chain,wipe_all_in_turn", "--falsify")
 	checker.Cancel = func() error { return checker.Process.Signal(syscall.SIGTERM) } // The checker then stops its nodes.
 
 	output, err := checker.CombinedOutput()

@@ -96,10 +96,17 @@ class Session:
             )
         return json.loads(result.stdout)
 
-    def start_network(self, topology, protocol_version):
+    def start_network(self, topology, protocol_version, other_flags):
         flags = [f"--recovery-delay={RECOVERY_DELAY_SECONDS}s"] if protocol_version == 4 else []
         self.nodes = self.run_command(
-            "localnet", "up", f"--seed={self.seed}", f"--protocol-version={protocol_version}", *flags, *NETWORK_FLAGS, *TOPOLOGIES[topology]
+            "localnet",
+            "up",
+            f"--seed={self.seed}",
+            f"--protocol-version={protocol_version}",
+            *flags,
+            *NETWORK_FLAGS,
+            *TOPOLOGIES[topology],
+            *other_flags,
         )["nodes"]
         self.keyring = tomllib.loads((self.network_directory / "keyring.toml").read_text())
         network = api.call_method(self.nodes[0], "GetNetwork", {}, PROGRESS_TIMEOUT_SECONDS)
