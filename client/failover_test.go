@@ -87,3 +87,12 @@ func TestStallOfTheClientsProcessDoesNotCountAgainstItsNode(t *testing.T) {
 	}
 	require.InDelta(t, (stall + silenceTimeout).Seconds(), elapsed.Seconds(), 2*timerInterval.Seconds())
 }
+
+func TestFlushIntervalGrowsBeforeTheFirstResult(t *testing.T) {
+	p, _ := newBusyPipeline(1)
+	sentAt := p.inFlight[p.lastTag].sentAt
+
+	require.Zero(t, p.getFlushInterval(sentAt))
+	require.Equal(t, 5*time.Millisecond, p.getFlushInterval(sentAt.Add(60*time.Millisecond)))
+	require.Equal(t, maxFlushInterval, p.getFlushInterval(sentAt.Add(time.Second)))
+}

@@ -126,18 +126,20 @@ func (p *pipeline) sendRequests(ctx context.Context, stream *submitStream) error
 			return err
 		}
 		if !hasMore {
-			async.Sleep(ctx, p.getFlushInterval())
+			async.Sleep(ctx, p.getFlushInterval(time.Now()))
 		}
 	}
 	return ctx.Err()
 }
 
 // getFlushInterval keeps the delay a small part of the latency. Each message costs the
-// client, its node and the leader a system call and a wake-up, whatever its size.
-func (p *pipeline) getFlushInterval() time.Duration {
+// client, its node and the leader a system call and a wake-up, whatever its size. Until
+// results have raised typicalLatency, the wait of the oldest submission stands for it.
+func (p *pipeline) getFlushInterval(now time.Time) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return cmp.Or(p.flushInterval, min(p.typicalLatency/flushesPerResult, maxFlushInterval))
+	latency := max(p.typicalLatency, p.measureOldestWait(now)/2)
+	return cmp.Or(p.flushInterval, min(latency/flushesPerResult, maxFlushInterval))
 }
 
 // takeMessage moves as many queued requests as fit one message to inFlight.
