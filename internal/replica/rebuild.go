@@ -8,6 +8,10 @@ import (
 	"github.com/corvane-pay/cairn/internal/replica/timing"
 )
 
+// maxUnfetchedBatches is the lag up to which a node relies on drafts alone. Fetched batches are
+// cheaper to execute, and share their log writes, so a slow node catches up faster with those.
+const maxUnfetchedBatches = 3
+
 // rebuilder is a voter's use of drafts. It derives the body of each proposal that arrives without one, and gives it to
 // the machine, or to the log if the certificate has come first. It belongs to the gate.
 type rebuilder struct {
@@ -94,5 +98,5 @@ func (b *rebuilder) recordCertified(certified consensus.Certified) {
 func (b *rebuilder) willSupplyBatch(target protocol.BatchHeight) bool {
 	r := b.replica
 	draft := b.FindDraft(r.log.NextHeight())
-	return draft != nil && draft.Certified != nil && r.isParticipating() && target < r.ledger.NextHeight()+drafts.MaxLagBatches
+	return draft != nil && draft.Certified != nil && r.isParticipating() && target < r.ledger.NextHeight()+maxUnfetchedBatches
 }

@@ -20,6 +20,9 @@ const (
 	MaxDraftBytes = 1 << 20
 )
 
+// messageCostBytes take as long to send as one more message. A tree saves a draft's leader those messages, because it needs no notices.
+const messageCostBytes = 16 << 10
+
 // DraftPart is an authenticated part of the draft that Sender has written for Height. Each is output once, in any order.
 type DraftPart struct {
 	Height protocol.BatchHeight
@@ -194,7 +197,7 @@ func (m *Machine) WithdrawDraft() { delete(m.drafts.progress, m.position.Height)
 // sendPart always prefers the tree for a part that is not the last, because nothing waits for that one yet.
 func (d *draftSet) sendPart(message *draftMessage) {
 	if message.isLast {
-		message.forwarders = d.tree.selectForwarders(len(message.content))
+		message.forwarders = d.tree.selectForwarders(len(message.content) + messageCostBytes)
 	} else if candidates, count := d.tree.listForwarderCandidates(), d.committee.countForwarders(); len(candidates) >= count && count > 2 {
 		message.forwarders = candidates[:count]
 	}
