@@ -27,6 +27,16 @@ var version4Mutations = []mutation{
 		simulatorDirectory, "TestForgedBatchOfVersion4IsNeverCertified/raised_amount", `suspends although no batch was lost|P1`,
 	},
 	{
+		"a rebuilt batch needs no evidence",
+		Substitution{"internal/engine/v4", `return r\.executor\.verifyEvidence\(.*\)`, `return nil, nil`},
+		simulatorDirectory, "TestForgedBatchOfVersion4IsNeverCertified/raised_amount_in_a_draft", `suspends although no batch was lost|P1`,
+	},
+	{
+		"a rebuilt batch stands for any header",
+		Substitution{"internal/engine/v4", `return expected == \*header`, `return true`},
+		simulatorDirectory, "TestForgedBatchOfVersion4IsNeverCertified/derived_field_in_a_draft", `stopped partition|P2`,
+	},
+	{
 		"an ack needs no evidence",
 		Substitution{streamDirectory, `if !change\.hasAck \{`, `if true {`},
 		simulatorDirectory, "TestForgedBatchOfVersion4IsNeverCertified/premature_ack", `suspends although no batch was lost|P1`,

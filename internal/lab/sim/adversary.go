@@ -31,6 +31,8 @@ type adversary struct {
 	forgesBatches bool
 	// forgery, if not nil, is the only kind of forgesBatches in protocol version 4.
 	forgery *streamForgery
+	// sendsDraftAt, if set, selects the heights whose altered proposals are drafts. Otherwise those are the even ones.
+	sendsDraftAt func(protocol.BatchHeight) bool
 	// forgesSignatures proposes, in any round, batches with split checks and one
 	// invalid owner signature, and adds the votes of all Byzantine members.
 	forgesSignatures bool
@@ -138,9 +140,10 @@ func (a *adversary) interceptOutgoing(sender *process, message envelope) {
 	case kind == wireDraft && a.chooseStreamRewrite(isSecondSide) != nil:
 		return
 	case kind == wireHeader && a.chooseStreamRewrite(isSecondSide) != nil:
-		message.payload = a.rewriteDraftedProposal(sender, message, a.chooseStreamRewrite(isSecondSide))
+		message.payload = sender.draftedProposals[message.partition]
+		message.payload = a.rewriteAsDraft(message, a.chooseStreamRewrite(isSecondSide))
 	case kind == wireProposal && hasStreamProposal(message) && a.chooseStreamRewrite(isSecondSide) != nil:
-		message.payload = a.rewriteStreamProposal(message, a.chooseStreamRewrite(isSecondSide))
+		message.payload = a.rewriteAsDraft(message, a.chooseStreamRewrite(isSecondSide))
 	case kind == wireProposal && a.equivocates && isSecondSide:
 		message.payload = a.rewriteProposal(message, func(p *proposal, _ *protocol.Body) { p.header.Timestamp++ })
 	case kind == wireProposal && a.forgesBatches && a.sides>>62 != 0:

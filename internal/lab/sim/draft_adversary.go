@@ -32,17 +32,23 @@ func (s *simulation) expandHeader(message envelope) envelope {
 	return message
 }
 
-// rewriteDraftedProposal replaces a header message. At even heights it sends the altered input as a draft, with its operations
-// in a part of their own, and returns the altered header. Otherwise it returns the whole altered proposal.
-func (a *adversary) rewriteDraftedProposal(sender *process, message envelope, alterProposal func(*streamProposal)) []byte {
+func (a *adversary) shouldSendDraft(height protocol.BatchHeight) bool {
+	if a.sendsDraftAt != nil {
+		return a.sendsDraftAt(height)
+	}
+	return height%2 == 0
+}
+
+// rewriteAsDraft is rewriteStreamProposal, except that in round 0 of some heights it sends the altered input
+// as a draft, with its operations in a part of their own, and returns the altered header.
+func (a *adversary) rewriteAsDraft(message envelope, alterProposal func(*streamProposal)) []byte {
 	s := a.simulation
-	message.payload = sender.draftedProposals[message.partition]
 	var altered *streamProposal
 	payload := a.rewriteStreamProposal(message, func(p *streamProposal) {
 		alterProposal(p)
 		altered = p
 	})
-	if altered == nil || altered.input == nil || altered.input.EpochChange != nil || altered.header.Height%2 == 1 {
+	if altered == nil || altered.input == nil || altered.input.EpochChange != nil || altered.round > 0 || !a.shouldSendDraft(altered.header.Height) {
 		return payload
 	}
 	s.counters[eventForgedDraft]++

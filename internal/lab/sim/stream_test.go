@@ -148,9 +148,12 @@ func runUnderLeader(t *testing.T, template adversary, expectedEvent string) {
 func TestForgedBatchOfVersion4IsNeverCertified(t *testing.T) {
 	t.Parallel()
 	for _, forgery := range streamForgeries {
-		t.Run(forgery.name, func(t *testing.T) {
-			runUnderLeader(t, adversary{forgesBatches: true, forgery: &forgery, sides: allSides}, eventForgedStreamBatch)
-		})
+		for suffix, isDraft := range map[string]bool{"": false, " in a draft": true} {
+			t.Run(forgery.name+suffix, func(t *testing.T) {
+				sendsDraftAt := func(protocol.BatchHeight) bool { return isDraft }
+				runUnderLeader(t, adversary{forgesBatches: true, forgery: &forgery, sides: allSides, sendsDraftAt: sendsDraftAt}, eventForgedStreamBatch)
+			})
+		}
 	}
 }
 
