@@ -23,6 +23,7 @@ The footer has that chain's balance change before each page. Without references 
 `BenchmarkSearchByReference` has 1.4 million rows of one chain in four parts, in memory (measured once, load average 45): a scan takes 215 ms, and a search 0.57 ms.
 Opening a statement also scanned its first file. It now reads only that file's total, unless the period starts inside it.
 
-## Not done
+## Many parts
 
-The time still grows with the files of the period: about 170 parts per day and partition at 30,000 payments/s, each one or two requests to a store.
+The time still grows with the files of the period, about 170 parts per day and partition at 30,000 payments/s. Each took two requests to a store, one after another.
+A statement or a search now fetches the footer and the first range of the next 16 stored files at once. With a latency of 30 ms in virtual time, 40 parts take under 0.4 s, where their 80 requests need 2.4 s in a row.

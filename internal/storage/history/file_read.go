@@ -123,22 +123,35 @@ func (x *Index) loadFooter(ctx context.Context, file *indexFile) (*footer, error
 	return loaded, err
 }
 
-func readVerifiedRange(read rangeReader, ref *pageRef) ([]byte, error) {
-	content, err := read(ref.offset, ref.length)
-	if err == nil && sha256.Sum256(content) != ref.hash {
-		err = fmt.Errorf("%w: the page at offset %d does not match its hash", errInvalidFile, ref.offset)
+// loadRange returns the verified page or bucket at ref.
+func (x *Index) loadRange(ctx context.Context, file *indexFile, ref *pageRef) ([]byte, error) {
+	if content, isFetched := x.fetchedRanges.Peek(ref.hash); isFetched {
+		x.fetchedRanges.Remove(ref.hash)
+		return content, nil
 	}
-	return content, err
+	content, err := readCopies(ctx, x, file, func(read rangeReader) (*[]byte, error) {
+		content, err := read(ref.offset, ref.length)
+		if err == nil && sha256.Sum256(content) != ref.hash {
+			err = fmt.Errorf("%w: the page at offset %d does not match its hash", errInvalidFile, ref.offset)
+		}
+		return &content, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return *content, nil
 }
 
 func (x *Index) loadPage(ctx context.Context, file *indexFile, ref *pageRef, timestamps []protocol.Timestamp) (*pageDecoder, error) {
-	return readCopies(ctx, x, file, func(read rangeReader) (*pageDecoder, error) {
-		page, err := readVerifiedRange(read, ref)
-		if err != nil {
-			return nil, err
-		}
-		return newPageDecoder(page, file.getBaseEntry(), timestamps)
-	})
+	page, err := x.loadRange(ctx, file, ref)
+	if err != nil {
+		return nil, err
+	}
+	decoder, err := newPageDecoder(page, file.getBaseEntry(), timestamps)
+	if err != nil {
+		return nil, x.discardFile(file, fmt.Errorf("%s: the page at offset %d: %w", file.formatName(), ref.offset, err))
+	}
+	return decoder, nil
 }
 
 // fileCursor reads the runs of a file in order.

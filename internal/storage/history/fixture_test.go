@@ -9,7 +9,9 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -88,9 +90,12 @@ func findLatestBatch(id protocol.ChainID, height protocol.BatchHeight) protocol.
 
 // memoryStore is a PartStore of one partition.
 type memoryStore struct {
-	parts     map[string][]byte
-	isFailing bool
-	readCount int
+	// mutex orders the reads of a readAhead with each other and with writes.
+	mutex       sync.Mutex
+	readLatency time.Duration
+	parts       map[string][]byte
+	isFailing   bool
+	readCount   int
 }
 
 var errOutage = errors.New("outage")
@@ -100,6 +105,9 @@ func (s *memoryStore) ListIndexParts(context.Context, protocol.PartitionID) ([]s
 }
 
 func (s *memoryStore) ReadIndexPart(_ context.Context, _ protocol.PartitionID, name string, offset, length int64) ([]byte, error) {
+	time.Sleep(s.readLatency)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	content, found := s.parts[name]
 	s.readCount++
 	if s.isFailing {
@@ -118,7 +126,10 @@ func (s *memoryStore) WriteIndexPart(_ context.Context, _ protocol.PartitionID, 
 	if s.isFailing {
 		return errOutage
 	}
-	s.parts[name], err = io.ReadAll(content)
+	part, err := io.ReadAll(content)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.parts[name] = part
 	return err
 }
 

@@ -67,6 +67,8 @@ type Config struct {
 type Index struct {
 	config  Config
 	footers *lru.Cache[*indexFile, *footer]
+	// fetchedRanges holds, by its hash, what a readAhead has fetched and its scan has not taken.
+	fetchedRanges *lru.Cache[protocol.Hash, []byte]
 	// preferredIndex is the store that answered last, so that an outage of another delays only one read.
 	preferredIndex atomic.Int64
 
@@ -80,10 +82,11 @@ type Index struct {
 // OpenIndex lists the local files. It verifies each when it is first read.
 func OpenIndex(config Config) (*Index, error) {
 	footers, err := lru.New[*indexFile, *footer](cachedFooterCount)
-	if err := errors.Join(err, config.Files.MkdirAll(config.Directory, 0o700)); err != nil {
+	fetchedRanges, rangesErr := lru.New[protocol.Hash, []byte](cachedFooterCount)
+	if err := errors.Join(err, rangesErr, config.Files.MkdirAll(config.Directory, 0o700)); err != nil {
 		return nil, err
 	}
-	x := &Index{config: config, footers: footers}
+	x := &Index{config: config, footers: footers, fetchedRanges: fetchedRanges}
 	names, err := config.Files.List(config.Directory)
 	var local []*indexFile
 	for _, name := range names {

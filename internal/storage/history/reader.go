@@ -64,7 +64,8 @@ type entryScan struct {
 	mayHaveBlock func(protocol.BatchHeight) bool
 	visit        func(*Entry) bool
 	// search, if set, is the receiver of visit, which then needs only the pages with its reference.
-	search *referenceSearch
+	search    *referenceSearch
+	readAhead *readAhead
 	// remaining holds the batches with unvisited entries. visitedCount entries of its first have been visited.
 	remaining    protocol.BatchRange
 	visitedCount int
@@ -93,6 +94,7 @@ func (s *entryScan) scanHeights(heights protocol.BatchRange) (err error) {
 		case files[index].First > s.remaining.First:
 			err = s.scanBatches(min(s.remaining.Last, files[index].First-1))
 		default:
+			s.readAhead.advanceTo(s, files[index:])
 			if err = s.scanFile(files[index]); err == nil || errors.Is(err, errFileRemoved) {
 				err = s.ReportProgress()
 			}

@@ -56,6 +56,14 @@ func (t *referenceTable) Decode(reader *codec.Reader) {
 	t.buckets = codec.ReadList[pageRef](reader, math.MaxInt32)
 }
 
+// findBucket returns nil if no row has a reference in the bucket of hash.
+func (t *referenceTable) findBucket(hash referenceHash) *pageRef {
+	if index := hash.selectBucket(len(t.buckets)); index < len(t.buckets) && t.buckets[index].length > 0 {
+		return &t.buckets[index]
+	}
+	return nil
+}
+
 // findReferenceTable returns nil for a chain whose rows must be scanned.
 func (f *footer) findReferenceTable(chain protocol.ChainID) *referenceTable {
 	index, found := slices.BinarySearchFunc(f.referenceTables, chain, func(table referenceTable, chain protocol.ChainID) int {

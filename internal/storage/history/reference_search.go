@@ -27,6 +27,8 @@ func (s *Statement) VisitMatches(to protocol.Timestamp, reference []byte, visit 
 	if len(reference) > 0 {
 		scan.search = search
 	}
+	scan.readAhead = newReadAhead(s.reader.Context)
+	defer scan.readAhead.stopFetches()
 	return scan.scanPeriod()
 }
 
@@ -68,23 +70,17 @@ func (s *entryScan) searchFile(file *indexFile) (isSearched bool, err error) {
 
 // searchTable passes to the search the rows of each page that may have its reference.
 func (s *entryScan) searchTable(file *indexFile, loaded *footer, table *referenceTable) error {
-	if len(table.buckets) == 0 {
-		return nil
-	}
 	hash := hashReference(s.search.reference)
-	ref := &table.buckets[hash.selectBucket(len(table.buckets))]
-	if ref.length == 0 {
+	ref := table.findBucket(hash)
+	if ref == nil {
 		return nil
 	}
-	bucket, err := readCopies(s.Context, s.Index, file, func(read rangeReader) (*[]byte, error) {
-		content, err := readVerifiedRange(read, ref)
-		return &content, err
-	})
+	bucket, err := s.Index.loadRange(s.Context, file, ref)
 	if err != nil {
 		return err
 	}
 	startChange := s.search.change
-	for _, page := range listPostedPages(*bucket, hash) {
+	for _, page := range listPostedPages(bucket, hash) {
 		s.search.change = startChange + table.pageChanges[page]
 		cursor, err := s.Index.openPages(s.Context, file, loaded, loaded.pages[table.firstPage+page:][:1], s.chain)
 		if err == nil {

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -98,6 +100,22 @@ func TestSearchByReferenceReadsABucketOfEachPartAndThePageOfTheMatch(t *testing.
 		readCount += a.store.readCount
 	}
 	require.Less(t, readCount, sampleCount*(partCount+2))
+}
+
+func TestSearchOverlapsItsRequestsForManyParts(t *testing.T) {
+	const partCount, latency = 40, 30 * time.Millisecond
+	batches := generateBatches(partCount*partBatches, 1)
+	synctest.Test(t, func(t *testing.T) {
+		a := newTestArchive(t, batches)
+		a.advanceIndex(allSteps)
+		a.wipeDisk()
+		a.advanceIndex(allSteps)
+		a.store.readLatency = latency
+		start := time.Now()
+		require.NotEmpty(t, a.findMatches(a.newReader(partCount*partBatches), 0, 0, math.MaxInt64, []byte("invoice")))
+		require.Less(t, time.Since(start), partCount*latency/3, "virtual time")
+		require.LessOrEqual(t, a.store.readCount, 2*partCount)
+	})
 }
 
 // BenchmarkSearchByReference finds one order of a chain with about 340,000 rows in each part.
