@@ -43,6 +43,21 @@ Each encoding, from one sequential HTTP/1.1 client on a node without payments, t
 
 Counting a chain's undelivered messages walked them all. Each entry of its list now skips back like a node of a Fenwick tree, in bytes that were padding. One million messages take 0.8 us (measured).
 
+## A window of requests
+
+Ten verified reads per payment failed three runs of three, because reads were refused. A profile at 150,000 reads/s (measured) gave the chains 1.9 s and the calls about 5.7 s.
+The client sent a request every 1 to 5 ms however slow the answers were. So a node that slowed reads got as many calls as before, and its backlog overflowed.
+
+A partition's queue now waits while two earlier rounds are unanswered, for at most 100 ms. Slower answers then make larger requests, which cost less per read.
+I did not try a longer fixed delay, which would slow every read, nor a larger backlog, which only postpones the refusal.
+
+| Measured as above, for 8 s | Median settlement, ms | A validator's CPU time per payment, us | Reads/s | Failed |
+|---|---|---|---|---|
+| No reads | 25.0, 15.8, 16.1 | 73, 74, 71 | | |
+| 10 verified reads per payment | 14.5, 14.8, 15.3 | 91, 93, 93 | 300,000 in each | 0 |
+
+So a verified read costs the four nodes 7 to 9 us in all. The limit of 80% had not been measured at this rate without the window, so its own gain is unknown.
+
 ## Wrong guesses
 
 - **The limit was 70% of the cores.** The payments alone take 55% of four, so the runs above refused verified reads although the median had hardly moved. That showed the throttle at work, and it is now 80%. No run has repeated them since.

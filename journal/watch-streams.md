@@ -58,6 +58,34 @@ All have one credential, and so one read slot on each node. The next rows are si
 
 The three scripts that showed the original defects pass: nginx 1.22 delays no credit, 4,000 idle streams do not raise the median, and 300 resumed streams are current within 5 s (two runs each, before and after these changes).
 
+## Rounds
+
+A profile at 15,000 payments/s (measured, busy machine) gave the streams 6.5 of the nodes' 19.8 s: 2.8 s in the HTTP/2 server's writes and its scan of a connection's streams,
+0.7 s in sending, 0.5 s in decoding batches that the node had just executed, 0.4 s in decoding each block twice, 0.3 s each in tokens and in a `select` with a timer.
+
+| Change | Reason |
+|---|---|
+| The index wakes streams in rounds. Each woken stream delays the next round by 1 ms, up to 100 ms. | Few streams keep their latency. Many share the scheduler's wake-ups, and those of one connection its writes. |
+| A stream flushes once per round. | A busy merchant had one write for each batch. |
+| The index wakes idle streams too. | No timer and no `select` for each stream |
+| A batch is indexed from its decoded form, when it is applied. | A node keeps only four decoded batches, so a later round would read the log. |
+| The index of a batch has each block's link. | The way back to the cursor decodes nothing. |
+
+The first four together took the streams' part of that profile from 6.5 to 5.3 s, while the run had a third more updates. The changes were not measured one by one.
+Rejected: a longer interval for idle responses, because released clients leave a stream after 3 s of silence; and holding back a connection's writes, which would delay submissions that share it.
+
+Measured on an idle machine of 32 cores, with the command of [the reads](pipelined-reads.md#results) for 8 s, and 20 s with the outage. The hypervisor disturbed the first run without streams.
+
+| Load | Median settlement, ms | A validator's CPU time per payment, us | Median lag of an update, ms | Recovery, s |
+|---|---|---|---|---|
+| No streams | 25.0, 15.8, 16.1 | 73, 74, 71 | | |
+| `--watch-streams 10000` | 17.8, 14.9, 16.2 | 91, 89, 89 | 60, 58, 58 | |
+| Also `--watched-chains 100000 --watch-outage 5s` | 16.2, 17.8, 17.2 | 93, 91, 89 | 96, 102, 93 | 3.4, 3.9, 2.3 |
+
+The streams now add 17 us per payment instead of 24. The median of the medians rises by 1% with them, and by 7% with both kinds. The price is their lag, which was about 6 ms.
+
+On a machine with a load average of 45, `idle-watch-streams` failed once in three runs, with medians of 12 and 43 ms. In the next run, the median without streams was itself 44 ms.
+
 ## Slow consumers
 
 A consumer must read 32 KiB in 10 s, but a node cut off one that read 64 KiB/s. The kernel accepted 4 MB, and wakes the writer only once a third of that has left. Measured over HTTP/1.1 on loopback:
