@@ -67,7 +67,7 @@ var mutations = []mutation{
 	{
 		"a listed signature counts for another key or signature",
 		Substitution{replicaDirectory, ` && early\.group\.checks\[early\.index\] == check`, ``},
-		replicaDirectory, "TestVerdictDependsOnTheExecutedSignatureAndNotOnTheListedOne", `Expected error with "invalid signature" in chain but got nil`,
+		replicaDirectory, "TestVerdictDependsOnTheExecutedSignatureAndNotOnTheListedOne/valid_only_in_the_list", `Expected error with "invalid signature" in chain but got nil`,
 	},
 	{
 		"no signature check of a chain that is repaired before the vote",

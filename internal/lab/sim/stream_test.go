@@ -148,8 +148,8 @@ func runUnderLeader(t *testing.T, template adversary, expectedEvent string) {
 func TestForgedBatchOfVersion4IsNeverCertified(t *testing.T) {
 	t.Parallel()
 	for _, forgery := range streamForgeries {
-		for suffix, isDraft := range map[string]bool{"": false, " in a draft": true} {
-			t.Run(forgery.name+suffix, func(t *testing.T) {
+		for name, isDraft := range map[string]bool{forgery.name: false, forgery.name + " in a draft": true} {
+			t.Run(name, func(t *testing.T) {
 				sendsDraftAt := func(protocol.BatchHeight) bool { return isDraft }
 				runUnderLeader(t, adversary{forgesBatches: true, forgery: &forgery, sides: allSides, sendsDraftAt: sendsDraftAt}, eventForgedStreamBatch)
 			})
