@@ -27,6 +27,22 @@ without signature lists. The whole batch took as long as before, because the bat
 What remains is the leader's fixed cost, about 16 ms of CPU time per batch with 28 members (calculated from the batch periods at two rates). The batch interval keeps as much
 idle again, so a one-core leader's batches take 45 ms where their steps need 28.
 
+## The interval of a node with one partition
+
+That interval protects other partitions from a leader's cost. A node with one partition has none, and its leader's steps follow each other anyway, so it now omits the factor of five.
+**Measured** on an idle machine, with 28 validators pinned to one core each, one partition and 8,000 payments/s, in three alternating runs of 12 s without an audit:
+
+| | Before | After |
+|---|---|---|
+| Median batch, ms; of which the interval | 40, 33, 37; 19, 17, 19 | 16, 17, 15; 4, 4, 4 |
+| Settlement p50, ms | 98, 78, 85 | 47, 49, 44 |
+| Settlement p99, ms | 172, 138, 142 | 97, 84, 73 |
+| CPU time per payment and validator, us | 43, 41, 40 | 51, 51, 54 |
+
+**Not changed: the order of the certificate's broadcast and its write.** On 480 machines the write seemed to take 12 ms, because the same core first sends 39 copies. The leader needs both
+before it builds, and the voters need the certificate before they can use the next draft, so another order only moves the wait (reasoned, not measured). Sending fewer copies would help: by
+forwarders, 33 of about 205 messages. That needs a fallback for a silent forwarder, which [the whole tree](votes-through-the-tree.md) has and drafts do not.
+
 ## Two nodes on one machine
 
 A process already handed over one of two partitions that it led. Two processes on one core did not know of each other.
