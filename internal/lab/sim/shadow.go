@@ -114,7 +114,7 @@ func (s *simulation) loadPartition(memory *storage.MemoryEngine, id protocol.Par
 // findShadow returns the partition at the parent of header, which must be certified, or nil if it has passed that.
 func (s *simulation) findShadow(header *protocol.Header) *shadowPartition {
 	p, err := s.shadows[header.Partition], error(nil)
-	if p == nil && !s.usesStreams() {
+	if p == nil && !s.usesStreams() || s.findEpoch(header.Epoch).Epoch != header.Epoch { // followDrain can lag the nodes.
 		return nil
 	}
 	if p == nil {
