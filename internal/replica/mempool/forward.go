@@ -45,8 +45,10 @@ func (p *Pool) Sweep(maxCount int, progressTime time.Time, censorshipTimeout tim
 	p.blockedCount = 0
 	order, isDraining := relayOrder{ledger: p.ledger}, p.isDraining()
 	for _, waiting := range p.listVerified() {
+		// A drain holds many operations, and reading all their chains would delay its batches.
+		isHeld := isDraining && waiting.Operation.Chain != protocol.AdminChain && !p.isExpired(waiting.Operation)
 		switch isOverdue := now.Sub(waiting.checkTime) >= p.config.SweepInterval; {
-		case isOverdue && p.finishIfDecided(waiting):
+		case isOverdue && !isHeld && p.finishIfDecided(waiting):
 		case p.config.IsChainBlocked(waiting.Operation.Chain):
 			p.blockedCount++
 			if isOverdue && !p.config.IsChainConfirmedBlocked(waiting.Operation.Chain) {

@@ -28,7 +28,7 @@ func (p *Pool) findResult(request *engine.Request) (sender engine.Sender, result
 		err = fmt.Errorf("%w: %s in block %d of chain %d", ErrConflict, operation.ID, outcome.BlockHeight, operation.Chain)
 	case sender.IsOutcomeDropped(operation.ID):
 		err = ErrOutcomeUnknown
-	case header.Timestamp > operation.ID.Timestamp().Add(p.network.OperationTTL):
+	case p.isExpired(operation):
 		err = ErrExpired
 	case operation.Change != nil && operation.Change.Record.Epoch <= sender.State().Epoch:
 		err = fmt.Errorf("%w: the committee of epoch %d is already decided", ErrInvalidOperation, operation.Change.Record.Epoch)
@@ -76,4 +76,8 @@ func (p *Pool) finishLateResolvers(holds map[shareID]bool) {
 			p.finishIfDecided(waiting)
 		}
 	}
+}
+
+func (p *Pool) isExpired(operation *protocol.Operation) bool {
+	return p.header.Timestamp > operation.ID.Timestamp().Add(p.network.OperationTTL)
 }
