@@ -55,11 +55,13 @@ func (s *draftSender) announceInput(height protocol.BatchHeight, input *engine.B
 	parentDuration := r.policy.LastDuration()
 	r.gate.Loop.Post(func() {
 		r.runVotingTask(func() {
-			if encodedInput == nil || !s.writer.SendLast(height, operations, encodedInput, s.evidence, s.sendPart) {
-				r.machine.WithdrawDraft()
-				r.machine.SendSignatureList(r.gate.Now(), listSignatureChecks(operations), parentDuration)
+			if encodedInput != nil && s.writer.SendLast(height, operations, encodedInput, s.evidence, s.sendPart) {
+				s.writer.StartHeight(height+1, operations)
+				return
 			}
-			s.writer.StartHeight(height+1, operations)
+			s.writer = drafts.Writer{} // The next batch probably has no draft either, so nothing is sent ahead.
+			r.machine.WithdrawDraft()
+			r.machine.SendSignatureList(r.gate.Now(), listSignatureChecks(operations), parentDuration)
 		})
 	})
 }

@@ -106,6 +106,17 @@ func TestVoterRequestsTheProposalIfItsDraftIsLate(t *testing.T) {
 	require.EqualValues(t, 1, f.leaf.counters.TreeFallbacks)
 }
 
+func TestRemindedVoterRequestsNoProposalWhileItRebuildsThat(t *testing.T) {
+	f := newDraftFixture(t)
+	reminder := &positionMessage{position: Position{Height: f.height}, purpose: purposeProposalNotice}
+	f.deliverFromLeader(&headerMessage{header: protocol.Header{Height: f.height}})
+	require.Len(t, f.deliverFromLeader(reminder).ImmediateMessages, 1)
+
+	f.deliverFromLeader(&draftMessage{height: f.height, isLast: true})
+
+	require.Empty(t, f.deliverFromLeader(reminder).ImmediateMessages)
+}
+
 func TestSuppliedBodyDoesNotExemptAHeaderFromItsChecks(t *testing.T) {
 	f := newDraftFixture(t)
 	f.deliverFromLeader(&draftMessage{height: f.height, isLast: true})

@@ -137,6 +137,7 @@ func (m *Machine) handlePosition(from protocol.PublicKey, message *positionMessa
 		m.round.isLeaderStalled = false
 		m.activity.markReachable(member)
 		m.recordHeartbeat()
+	case message.purpose == purposeProposalNotice && m.drafts.isRebuilding():
 	case message.purpose == purposeProposalNotice && fromLeader && m.proposalHash == protocol.Hash{} && !m.timeouts.timedOut:
 		m.positions.sendPosition(purposeProposalRequest, from)
 	case message.purpose == purposeProposalNotice && fromLeader:
