@@ -199,6 +199,7 @@ linters:
             - github.com/corvane-pay/cairn/internal/replica/mempool$
             - github.com/corvane-pay/cairn/internal/replica/proposer$
             - github.com/corvane-pay/cairn/internal/eventloop$
+            - github.com/corvane-pay/cairn/internal/multihash$
             - github.com/corvane-pay/cairn/internal/peer$
             - github.com/corvane-pay/cairn/internal/storage$
           deny:

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/engine"
+	"github.com/corvane-pay/cairn/internal/multihash"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
@@ -126,11 +127,12 @@ func (p *Part) decodeRequests() []engine.Request {
 func (p *Part) ListChecks(network protocol.Hash, isAssigned func(protocol.Hash) bool) (checks []protocol.SignatureCheck) {
 	requests := p.decodeRequests()
 	checks = make([]protocol.SignatureCheck, 0, len(requests)*3/4)
+	digests := multihash.NewQueue(make([]protocol.Hash, 0, len(requests)))
 	for _, request := range requests {
-		if request.Operation.Kind == protocol.OperationChangeCommittee {
-			continue
-		}
-		if digest := request.Operation.ComputeDigest(network); isAssigned(digest) {
+		digests.AddMessage(request.Operation.AppendDigestPreimage(digests.StartMessage(), network))
+	}
+	for index, digest := range digests.Finish() {
+		if request := &requests[index]; request.Operation.Kind != protocol.OperationChangeCommittee && isAssigned(digest) {
 			checks = append(checks, protocol.SignatureCheck{Key: request.Key, Digest: digest, Signature: request.Operation.Signature})
 		}
 	}

@@ -86,7 +86,7 @@ func (p *Partition) Build(e *Execution, header *protocol.Header, input *Input) e
 	return nil
 }
 
-// candidateKind orders the candidates of one chain as a block needs them.
+// candidateKind orders the candidates of one chain as a block needs them. The builder adds them in this order.
 type candidateKind uint8
 
 const (
@@ -103,11 +103,29 @@ type candidate struct {
 	kind  candidateKind
 }
 
-func compareCandidates(a, b candidate) int {
-	if a.chain != b.chain {
-		return cmp.Compare(a.chain, b.chain)
+// sortCandidates sorts b.candidates by chain, and otherwise keeps their order, which is by kind and index.
+// It is a radix sort, because comparisons of random IDs are mispredicted branches.
+func (b *builder) sortCandidates() {
+	var differingBits protocol.ChainID
+	for _, each := range b.candidates {
+		differingBits |= each.chain ^ b.candidates[0].chain
 	}
-	return cmp.Compare(uint64(a.kind)<<32|uint64(a.index), uint64(b.kind)<<32|uint64(b.index))
+	b.spareCandidates = resizeSlice(b.spareCandidates, len(b.candidates))
+	for shift := 0; differingBits>>shift != 0; shift += 8 {
+		var starts [256 + 1]int32
+		for _, each := range b.candidates {
+			starts[int(byte(each.chain>>shift))+1]++
+		}
+		for digit := range 256 {
+			starts[digit+1] += starts[digit]
+		}
+		for _, each := range b.candidates {
+			start := &starts[byte(each.chain>>shift)]
+			b.spareCandidates[*start] = each
+			*start++
+		}
+		b.candidates, b.spareCandidates = b.spareCandidates, b.candidates
+	}
 }
 
 // builder chooses the inputs of a batch and what each does. The execution then derives all other fields, as a voter would.
@@ -118,7 +136,7 @@ type builder struct {
 	plan      *CheckpointPlan
 	batch     v4.Batch
 
-	candidates []candidate
+	candidates, spareCandidates []candidate
 	// messages holds the candidates from the inbox, which parked owns, and then the arrivals in order.
 	messages []*v4.Message
 	parked   []v4.Message
@@ -157,7 +175,7 @@ func (b *builder) selectBody(e *Execution, input *Input) error {
 	b.addArrivals()
 	b.addOperations()
 	b.addCheckpoints()
-	slices.SortFunc(b.candidates, compareCandidates)
+	b.sortCandidates()
 	b.isConsumed = resizeSlice(b.isConsumed, len(b.messages))
 	clear(b.isConsumed)
 	if err := b.selectBlocks(); err != nil {
@@ -270,8 +288,9 @@ func (b *builder) selectBlocks() error {
 			b.groupEnds, scratch.chains = append(b.groupEnds, index+1), append(scratch.chains, current.chain)
 		}
 	}
-	scratch.slots = e.partition.chains.table.FindSlots(scratch.slots[:0], scratch.chains)
 	e.partition.schedule.prefetchChains(scratch.chains)
+	scratch.slots = e.partition.chains.table.FindSlots(scratch.slots[:0], scratch.chains)
+	e.partition.schedule.prefetchPositions(scratch.chains)
 	blocks := resizeSlice(b.batch.Blocks, len(b.groupEnds))
 	b.blocks.reset(b)
 	for step := range blocks {

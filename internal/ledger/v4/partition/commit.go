@@ -70,6 +70,9 @@ func (e *Execution) prefetchCommit() {
 	for index := range e.changes {
 		if slot := e.changes[index].slot; slot != rows.NoSlot {
 			chains.table.PrefetchRow(slot)
+			if e.Batch.Blocks[index].IsCheckpoint() {
+				chains.roots.prefetchRoot(slot)
+			}
 		}
 	}
 	for _, leaf := range e.leaves {

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"github.com/corvane-pay/cairn/internal/cpucache"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/rows"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
@@ -18,6 +19,12 @@ func (r *recordRoots) getRoot(slot rows.Slot) merkle.Ref {
 		return merkle.Ref{}
 	}
 	return r.pages[slot/rootsPerPage][slot%rootsPerPage]
+}
+
+func (r *recordRoots) prefetchRoot(slot rows.Slot) {
+	if slot/rootsPerPage < rows.Slot(len(r.pages)) && r.pages[slot/rootsPerPage] != nil {
+		cpucache.PrefetchValue(&r.pages[slot/rootsPerPage][slot%rootsPerPage])
+	}
 }
 
 func (r *recordRoots) setRoot(slot rows.Slot, root merkle.Ref) {

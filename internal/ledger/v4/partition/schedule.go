@@ -53,6 +53,15 @@ func (s *checkpointSchedule) prefetchChains(chains []protocol.ChainID) {
 	}
 }
 
+// prefetchPositions follows prefetchChains, and starts to load the positions that prefersCheckpoint reads.
+func (s *checkpointSchedule) prefetchPositions(chains []protocol.ChainID) {
+	for _, chain := range chains {
+		if index, found := s.uncovered.indexes.Get(chain); found {
+			cpucache.PrefetchValue(&s.uncovered.nodes[index])
+		}
+	}
+}
+
 // recordCoverage applies a certified batch, except for the records of its checkpoints.
 func (s *checkpointSchedule) recordCoverage(position batchPosition, body *v4.Body) {
 	for index := range body.Blocks {
