@@ -19,6 +19,7 @@ type Loop interface {
 	Schedule(delay time.Duration, task func()) (cancel func())
 	// Offload runs work, which may block, outside the loop, and then runs done
 	// on the loop. Separate calls run concurrently and finish in any order.
+	// work may start only when the current task ends, so no task may wait for it.
 	Offload(work, done func())
 	// RunParallel calls work for each index in [0, count), concurrently and in
 	// any order, and returns when all calls have returned.

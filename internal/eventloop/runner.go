@@ -8,15 +8,17 @@ import (
 )
 
 // Runner is the production Loop. Its tasks run on one helper goroutine at a time, and need not stay on the same.
-// A helper that finishes offloaded work while no task runs continues with the tasks, which saves waking a thread.
+// A helper goes from the last task to the work that this has offloaded, and from finished work to its done task,
+// because waking another thread costs more CPU time than most tasks do.
 type Runner struct {
 	now   func() time.Time
 	mutex sync.Mutex
 	queue []func()
-	// isRunning reports that a helper is in runTasks or about to call it. That helper owns spareQueue.
-	isRunning  bool
-	spareQueue []func()
-	stopped    atomic.Bool
+	// isRunning reports that a helper runs the tasks, or is about to.
+	isRunning bool
+	// deferred is the latest work that was offloaded during the current task. It starts when that ends.
+	deferred offloadedWork
+	stopped  atomic.Bool
 	// idleHelpers passes work to a goroutine that has finished its previous work.
 	idleHelpers chan func()
 	helpers     sync.WaitGroup
@@ -25,6 +27,8 @@ type Runner struct {
 	limiter         Limiter
 	isUrgent        atomic.Bool
 }
+
+type offloadedWork struct{ work, done func() }
 
 // NewRunner returns a running loop. The caller must call Stop.
 func NewRunner(limiter Limiter, now func() time.Time) *Runner {
@@ -88,9 +92,22 @@ func (r *Runner) Schedule(delay time.Duration, task func()) (cancel func()) {
 
 // Offload implements Loop.
 func (r *Runner) Offload(work, done func()) {
+	next := offloadedWork{work, done}
+	r.mutex.Lock()
+	if r.isRunning {
+		next, r.deferred = r.deferred, next
+	}
+	r.mutex.Unlock()
+	r.startOffloaded(next)
+}
+
+func (r *Runner) startOffloaded(next offloadedWork) {
+	if next.work == nil {
+		return
+	}
 	r.startWork(func() {
-		work()
-		if r.queueTask(done) {
+		next.work()
+		if r.queueTask(next.done) {
 			r.runTasks()
 		}
 	})
@@ -148,26 +165,33 @@ func (r *Runner) RunParallel(count int, work func(index int)) {
 	remaining.Wait()
 }
 
-// runTasks returns once the queue is empty.
+// runTasks returns once nothing is left to do, or another helper runs the tasks.
 func (r *Runner) runTasks() {
-	for tasks := r.takeTasks(); len(tasks) > 0; tasks = r.takeTasks() {
-		start := time.Now()
-		for index, task := range tasks {
-			if r.stopped.Load() {
-				return
-			}
-			tasks[index] = nil
+	for isOwner := true; isOwner && !r.stopped.Load(); {
+		task, deferred := r.takeTask()
+		switch {
+		case task != nil:
+			r.startOffloaded(deferred)
+			start := time.Now()
 			task()
+			r.busyNanoseconds.Add(int64(time.Since(start)))
+		case deferred.work != nil:
+			deferred.work()
+			isOwner = r.queueTask(deferred.done)
+		default:
+			return
 		}
-		r.busyNanoseconds.Add(int64(time.Since(start)))
 	}
 }
 
-// takeTasks empties the queue. Its result is valid until the next call.
-func (r *Runner) takeTasks() []func() {
+// takeTask returns a nil task, and clears isRunning, if the queue is empty.
+func (r *Runner) takeTask() (task func(), deferred offloadedWork) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.spareQueue, r.queue = r.queue, r.spareQueue[:0]
-	r.isRunning = len(r.spareQueue) > 0
-	return r.spareQueue
+	if r.isRunning = len(r.queue) > 0; r.isRunning {
+		task = r.queue[0]
+		r.queue[0], r.queue = nil, r.queue[1:]
+	}
+	deferred, r.deferred = r.deferred, offloadedWork{}
+	return task, deferred
 }
