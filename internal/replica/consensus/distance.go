@@ -21,8 +21,13 @@ func (v *view) getRoundTrip(member protocol.MemberIndex) time.Duration {
 	return v.config.GetRoundTrip(v.committee.keys[member])
 }
 
-// updateMarginRoundTrip reads the round trip times once per height.
+// updateMarginRoundTrip reads the round trip times at the start of a height, unless it has just done so.
 func (m *Machine) updateMarginRoundTrip() {
+	const minInterval = 250 * time.Millisecond
+	if m.marginRoundTrip > 0 && m.now.Sub(m.marginUpdateTime).Abs() < minInterval {
+		return
+	}
+	m.marginUpdateTime = m.now
 	roundTrips := make([]time.Duration, len(m.committee.keys))
 	for member := range roundTrips {
 		roundTrips[member] = m.getRoundTrip(protocol.MemberIndex(member))

@@ -37,7 +37,8 @@ type view struct {
 	leader       protocol.MemberIndex
 	proposalHash protocol.Hash
 	// marginRoundTrip is the round trip time to enough members for the durability margin.
-	marginRoundTrip time.Duration
+	marginRoundTrip  time.Duration
+	marginUpdateTime time.Time
 }
 
 // isDue reports whether deadline has passed, and otherwise schedules a Tick for it.

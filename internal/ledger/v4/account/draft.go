@@ -116,7 +116,7 @@ func (d *Draft) copyDetails(source Source) Details {
 	if !d.ExtensionHash.IsZero() {
 		extension.Records = source.GetRecordsRoot(d.Chain)
 	}
-	return *NewDetails(&extension, source.OpenRecordPages(d.Chain))
+	return Details{Extension: extension, RecordMap: merkle.OpenMap(v4.RecordsLayout, extension.Records, source.OpenRecordPages(d.Chain))}
 }
 
 func (d *Draft) editDetails(source Source) *Details {
