@@ -24,7 +24,7 @@ An outbox already says, under a certificate, what is not known to be consumed. I
 have no outbox, but no batch is older than a message that it acknowledges, so the oldest waiting message dates the ack cursor.
 
 Pulling removes the routes, because a provider talks only to its own validator. It removes the probes for stopped recipients, because the subscription names them.
-And the leader decodes nothing that it did not ask for. [The rules](../docs/internals/backlogs.md#delivery) have the rest.
+And the leader decodes nothing that it did not ask for. [The rules](../docs/internals/earlier-versions.md#delivery-and-backlogs) have the rest.
 
 ## Results
 

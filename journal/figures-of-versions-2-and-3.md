@@ -117,5 +117,5 @@ This version has not been measured with several nodes per validator, or between 
 
 A partition has one batch in flight, and each batch has a fixed cost. Two partitions use a quarter less CPU time than six, but have a p99 of seconds at 30,000/s.
 
-The page cache gets about a quarter of `memory_limit`, and should hold all [cold channels](../docs/internals/storage.md#channels). With consecutive chain IDs, 85 million
+The page cache gets about a quarter of `memory_limit`, and should hold all [cold channels](../docs/internals/earlier-versions.md#storage). With consecutive chain IDs, 85 million
 channels take 0.66 GB of it, which fits the default of 4 GiB. Keep the average CPU use near a quarter if a backlog must drain quickly under full load.

@@ -48,7 +48,7 @@ Run 2 is not `valid`. Its slow window was outside the rejoin, and the cause is n
 In [alternating runs](baseline.md), the `baseline` tag rejoined in 18.4 to 25.1 s.
 
 The time of a restart with a current disk depends on the VM. On one whose host was busy, six took 5.1 to 9.1 s, with a worst window's p99 of 0.7 to 1.0 s.
-The version before [cold channels](../docs/internals/storage.md#channels) took 5.9 and 8.0 s there, and 2.8 to 3.3 s on an idle host.
+The version before [cold channels](../docs/internals/earlier-versions.md#storage) took 5.9 and 8.0 s there, and 2.8 to 3.3 s on an idle host.
 
 | Payments/s for 120 s | Worst window's p99 in three runs, ms | Within 500 ms | Validator CPU per payment | Load generator CPU |
 |---|---|---|---|---|
@@ -79,7 +79,7 @@ test/measurements/channels.sh rejoin aged --rate 30000 --wipe-after 45s --timeou
 Runs 1 and 2 are `valid`. The other two were part of a series in which the VM's cores waited 1,666 s for their host, against under 30 s.
 
 **Four cores leave little slack at this rate.** On another VM with a busy host, at 4 GiB, a validator used 2.9 cores, and 3.4 after five minutes. A rejoin then took 15.7 s, and the network fell behind.
-A payment also costs more once the channels exceed the [page cache](../docs/internals/storage.md#channels).
+A payment also costs more once the channels exceed the [page cache](../docs/internals/earlier-versions.md#storage).
 
 ## Rejoin as history grows
 

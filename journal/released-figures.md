@@ -176,7 +176,7 @@ The target is a cost per chain or payment within 1.5x of that above. One run eac
 | 30,000/s with hundreds of channels per user | Two or more nodes of 4 cores and 10 GB per validator | extrapolated; one node has little slack |
 | More chains | At most 1 million per node of 16 GiB | extrapolated |
 
-The page cache gets about a quarter of `memory_limit`, and should hold all [cold channels](../docs/internals/storage.md#channels). With consecutive chain IDs, 85 million
+The page cache gets about a quarter of `memory_limit`, and should hold all [cold channels](../docs/internals/earlier-versions.md#storage). With consecutive chain IDs, 85 million
 channels took 0.66 GB of it, which fits the default of 4 GiB. With half of the pages cached, reading them took 29% of a validator's CPU time instead of 11% (one profile each, of uncompressed pages).
 
 Keep the average CPU use near a quarter if a backlog must drain quickly under full load.

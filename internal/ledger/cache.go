@@ -117,7 +117,7 @@ func (c *chainCache) evictSlot(slot *chainSlot) {
 }
 
 // releaseColdPages leaves the cold channels of a saved chain to the store's cache, where
-// neither blocks nor the garbage collector pay for them. See docs/internals/storage.md#channels.
+// neither blocks nor the garbage collector pay for them. See docs/internals/earlier-versions.md#storage.
 func (c *chainCache) releaseColdPages(slot *chainSlot) {
 	if slot.current.HasColdPages() && slot.queuedSaves == 0 {
 		c.releasePages(slot, chain.MapColdChannels)

@@ -11,7 +11,7 @@ import (
 
 // An EntryProof must not let its holder test a guess about another payment. So each
 // leaf has its own secret salt, and the proof replaces the header, whose other roots
-// are unsalted, with a RedactedHeader. See docs/internals/encoding.md#version-2-headers-and-receipts.
+// are unsalted, with a RedactedHeader. See docs/internals/encoding.md#receipts.
 
 // Salt makes the hash of a guessable value unguessable.
 type Salt [saltBytes]byte

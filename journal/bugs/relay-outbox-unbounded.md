@@ -7,7 +7,7 @@
   and the relay's ack ended the payer's own backpressure.
 - **Fix.** Admission also checks the relay's subscriber channels and its whole outbox, and a large transfer never relies on a cached answer. A leader counts what each credit
   will send. From three quarters of the outbox limit it takes only 16 credits of a payer per batch, so the backlog stays with that payer. Voters do not suspect it for that.
-  Execution is unchanged, so this protects every protocol version. [The rules](../../docs/internals/backlogs.md#relays).
+  Execution is unchanged, so this protects every protocol version. [The rules](../../docs/internals/earlier-versions.md#delivery-and-backlogs).
 - **Tests.** `TestPayrollWaitsInItsPayersOutboxWhileTheRelayIsCongested` and `TestRelayRefusesTransfersByWhatItHasToSend`.
 - **Cost.** A payroll through a relay with 64 subscribers advances by about 400 legs every 2 s (measured on a loaded machine). A subscriber that is 10,000 events behind
   stops new payments through its relay until it catches up or the owner removes it. While a relay's outbox stays congested by an outage, the rest of an admitted payroll advances by 16 legs per retry.

@@ -12,7 +12,7 @@ import (
 // A chain has far more channels than it uses between two checkpoints, so it keeps them
 // in two maps. A block writes the fields that it changes to the small recent map. A
 // checkpoint moves them to the cold map once enough have accumulated to pay for
-// rewriting its pages. See docs/internals/storage.md#channels.
+// rewriting its pages. See docs/internals/earlier-versions.md#storage.
 
 // coldPagePool holds buffers for one page.
 var coldPagePool = sync.Pool{New: func() any { return new([coldPageBytes]byte) }}

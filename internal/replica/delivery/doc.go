@@ -10,5 +10,5 @@
 // a channel, so a lost, repeated or reordered Delivery never changes a result.
 //
 // A Service is confined to its partition's event loop. The package may import
-// chain and every package below it. See docs/internals/backlogs.md#delivery.
+// chain and every package below it. See docs/internals/earlier-versions.md#delivery-and-backlogs.
 package delivery

@@ -3,7 +3,7 @@
 // A batch has a source in nearly every partition, and the votes of those sources would cost more to send and verify than
 // its own payments. So evidence omits them. A voter learns that the headers are certified from its own validator, whose
 // nodes hold the same key and have verified them already. If those are down or slow, the voter fetches the votes from
-// the leader. See docs/internals/backlogs.md#delivery.
+// the leader. See docs/internals/streams.md#evidence.
 //
 // The package may import eventloop and the formats.
 package sources
