@@ -38,6 +38,7 @@ func TestRunnerKeepsTheOrderOfTasksThatOffloadWork(t *testing.T) {
 }
 
 func TestBlockedWorkOfTheLastTaskDelaysNoLaterTask(t *testing.T) {
+	t.Parallel()
 	runner := eventloop.NewRunner(eventloop.NewLimiter(1), time.Now)
 	defer runner.Stop()
 	started, released, finished := make(chan struct{}), make(chan struct{}), make(chan struct{})
