@@ -38,7 +38,7 @@ func TestBatchesLengthenAsCPUTimeGetsShort(t *testing.T) {
 			c.RunFor(5 * time.Millisecond)
 		}
 	}
-	for _, spareCores = range []float64{0.4, 0.1, 0.2} {
+	for _, spareCores = range []float64{0.1, 0.02, 0.05} {
 		const duration = 2 * time.Second
 		submitTransfers(time.Second)
 		startHeight := c.nodes[0].ledger.NextHeight()
