@@ -10,7 +10,6 @@ import formats
 from formats import get_kind
 from readers import summarize_block
 from session import CHAIN_COUNT, GENESIS_BALANCE
-from workload import STABLE_CHAINS
 
 # A node is stale once its batch is 4 s plus the clock skew bound old.
 MAX_CURRENT_AGE_MS = 9000
@@ -123,6 +122,17 @@ def check_results(record, ledger, counts):
             yield f"{error}: {attempt}"
 
 
+def list_owners(record, ledger, chain, call):
+    """Return the owners of chain from the last batch that a client had before call until its end."""
+    batches, end_ms = record["batches"][ledger.get_partition(chain)], call["end_ms"] + TIMESTAMP_TOLERANCE_MS
+    first = bisect.bisect_left(batches, call["start_ms"], key=lambda batch: batch["source"]["end_ms"])
+    last = bisect.bisect_right(batches, end_ms, key=lambda batch: batch["timestampMs"])
+    start_ms = batches[first - 1]["timestampMs"] if first else 0
+    return {
+        ledger.get_state(chain, height).advance_time(time_ms).owner for height in range(first, last + 1) for time_ms in (start_ms, end_ms)
+    }
+
+
 def find_refusal_error(record, ledger, attempt, confirmation_times_ms):
     """confirmation_times_ms has the first time at which a client had each result, by chain and ID, and by chain for an opening."""
     submitted = record["operations"][attempt["signature"]]
@@ -150,8 +160,9 @@ def find_refusal_error(record, ledger, attempt, confirmation_times_ms):
         return "the hold had been created"
     if reason == "HOLD_NOT_OPEN" and ledger.hold_ends_ms.get((chain, operation["hold"]), 0) > attempt["end_ms"] + TIMESTAMP_TOLERANCE_MS:
         return "the hold ends later"
-    if reason == "INVALID_SIGNATURE" and get_kind(operation) == "TRANSFER" and chain in STABLE_CHAINS:
-        return "the owner has signed it" if submitted["signer"] == record["genesis_owners"][chain] else None
+    is_owner_operation = get_kind(operation) in ("TRANSFER", "CREATE_HOLD", "SET_RECORD", "CHANGE_OWNER", "CANCEL_RECOVERY")
+    if reason == "INVALID_SIGNATURE" and is_owner_operation and list_owners(record, ledger, chain, attempt) == {submitted["signer"]}:
+        return "the owner has signed it"
     return None
 
 
@@ -285,6 +296,8 @@ def list_acknowledgements(record, ledger):
     for watch in record["watches"]:
         for update in watch["updates"]:
             yield update, ledger.get_partition(update["chain"]), update["batch_height"], [update["chain"]]
+    for item in record["streamed_batches"]:
+        yield item, item["partition"], item["height"], item["chains"]
     for batch in itertools.chain(*record["batches"]):
         yield batch["source"], batch["partition"], batch["height"], [block["chain"] for block in batch["blocks"]]
 

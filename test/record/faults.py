@@ -21,6 +21,7 @@ VALIDATOR_FAULTS = (
     "fill_disk",
     "fail_writes",
     "stop_chain",
+    "stop_after_rejoin",
     "fail_file_system",
     "slow_disk",
 )
@@ -185,6 +186,20 @@ class Faults:
     def stop_chain(self, generator, index):
         chain = generator.choice((*RELAYS, *STABLE_CHAINS[:3]))
         self.stop_storage(generator, index, ["fail-writes", f"--chain={chain}"], ["fail-writes", "--probability=0"], chain)
+
+    def stop_after_rejoin(self, generator, index):
+        """A stream that starts during a restore gets its batches from other validators, and must still end at a stop."""
+        self.apply_fault("partition", [index])
+        self.apply_fault("wipe", [index])
+        nodes = self.session.list_validator_nodes(index)
+        for node in nodes:
+            self.session.wait_until(f"the API of {node['name']}", lambda node=node: self.session.get_status(node))
+            for partition in node["partitions"]:
+                self.session.start_thread(self.readers.follow_batches_once, node, partition)
+        self.probe_validator(generator, index, 0.5)
+        self.apply_fault("heal", [index])
+        self.session.wait_until_ready(nodes)
+        generator.choice((self.stop_chain, self.stop_chain, self.fill_disk))(generator, index)
 
     def inject_file_system_faults(self, generator, index, settings):
         for node_settings, seconds in ({"file_system": settings}, generator.choice((2, 6))), ({}, 0.5):

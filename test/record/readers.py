@@ -123,6 +123,17 @@ class Readers:
             "StreamBatches", lambda: self.create_batch_request(partition), self.store_batch, f"batches of partition {partition}"
         )
 
+    def follow_batches_once(self, node, partition):
+        """Keep one stream open for as long as the node does."""
+        request = {"partition": partition, "afterBatchHeight": len(self.session.record["batches"][partition]), "follow": True}
+        with contextlib.suppress(api.ApiError):
+            for response in api.stream_responses(node, "StreamBatches", request, 10):
+                if self.session.is_stopping.is_set():
+                    return
+                if batch := response.get("batch"):
+                    summary = {"partition": partition, "height": batch["height"], "chains": [block["chain"] for block in batch["blocks"]]}
+                    self.session.record["streamed_batches"].append(describe_node(node) | summary | {"end_ms": get_time_ms()})
+
     def fetch_last_batches(self):
         """Read up to the end of every node's log, so that the batches cover each recorded answer. The threads must have stopped."""
         for node in self.session.nodes:

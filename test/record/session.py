@@ -34,6 +34,7 @@ NETWORK_FLAGS = [
     f"--operation-ttl={OPERATION_TTL_SECONDS}s",
     f"--outcome-retention={3 * OPERATION_TTL_SECONDS}s",
     "--batch-interval=60ms",
+    "--internal-option=storage.segment_bytes=100000",
     "--cores-per-node=2",
     "--memory-limit=512MiB",
 ]
@@ -62,6 +63,7 @@ class Session:
             "attempts": [],
             "calls": [],
             "watches": [],
+            "streamed_batches": [],
             "outages": [],
             "faults": [],
             "failures": [],
