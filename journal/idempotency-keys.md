@@ -31,6 +31,13 @@ The commands keep 24 h. A person or a nightly job repeats them later than a work
 
 The open counts each chain's keys beside the filling of the index. Both passes wait for memory, and take about as long.
 
+`cairn bench rejoin --chains 250000 --state-bytes 0 --memory-limit 4GiB --cores-per-node 4 --clients 4 --rate 30000 --wipe-after 13s --hold-share 0.333 --hold-duration 10s --keyed-share 0.1`
+was valid, with the audit, in three runs on 32 cores. The hypervisor disturbed the first and the third. Those runs have about 45,000 keys, and not an hour's.
+
+| Rejoin, s | Downloaded, MB | Median settlement, ms | 99th percentile, ms |
+|---|---|---|---|
+| 2.84, 1.62, 2.03 | 71, 69, 67 | 32, 19, 26 | 79, 37, 50 |
+
 ## Repeats under congestion
 
-The rules never refused a repeat, which sends nothing. But the mempool, twice, and the leader's first filter judged it by its legs. All three now ask `Table.IsKeyInUse`.
+The rules never refused a repeat, which sends nothing. But the mempool, twice, and the leader's first filter judged it by its legs. The API checked its recipients too. All now ask `Table.IsKeyInUse`.

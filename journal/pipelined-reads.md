@@ -56,7 +56,8 @@ I did not try a longer fixed delay, which would slow every read, nor a larger ba
 | No reads | 25.0, 15.8, 16.1 | 73, 74, 71 | | |
 | 10 verified reads per payment | 14.5, 14.8, 15.3 | 91, 93, 93 | 300,000 in each | 0 |
 
-So a verified read costs the four nodes 7 to 9 us in all. The limit of 80% had not been measured at this rate without the window, so its own gain is unknown.
+With the audit, and for 6 s, ten unverified reads per payment were valid at 30,000 payments/s twice, at 89 and 90 us, which is under 7 us per read. In a third run the hypervisor withheld the CPUs for 350 s, and only 219,000 reads/s were held.
+A verified read costs the four nodes 7 to 9 us in all. The limit of 80% had not been measured at this rate without the window, so its own gain is unknown.
 
 ## Wrong guesses
 
