@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -47,6 +48,7 @@ func TestVersion4EmptyArchiveIsCurrentBeforeItHasItsHistory(t *testing.T) {
 	isRejoining := true
 	c, archive := addLateArchive(t, func(config *Config) {
 		config.Options.MaxArchiveLagBatches, config.IsRejoining = 10, func() bool { return isRejoining }
+		config.ImportGenesis = func() error { return errors.New("the archive must not import genesis") }
 	})
 	height := c.nodes[0].Status().AppliedHeight
 	c.waitUntil("current archive", func() bool { return archive.Status().AppliedHeight >= height && archive.Status().Phase == PhaseReady })

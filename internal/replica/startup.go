@@ -116,8 +116,10 @@ func (r *Replica) continueStartup() {
 	switch {
 	case r.ledger != nil:
 		r.startDelivery()
-	case startup.isRestoring || startup.isImporting:
+	case r.continueArchiveStart():
+	case startup.isRestoring && !startup.archive.isSearching || startup.isImporting:
 	case r.config.Archive && !r.isGapAbandoned():
+		r.stopArchiveSearch()
 		r.importGenesis()
 	case r.machine.HighestCertificate().Header.Height > 0 || startup.hasTriedGenesis:
 		r.startRestore()
@@ -209,8 +211,8 @@ func (r *Replica) isPivotAcceptable(pivot *protocol.Certificate) bool {
 func (r *Replica) canContinueFrom(pivot *protocol.Certificate) bool {
 	height := pivot.Header.Height
 	switch {
-	case r.ledger != nil && r.startup.archive.isSearching:
-		return height >= r.ledger.NextHeight() && r.isArchiveFarBehind()
+	case r.startup.archive.isSearching:
+		return height > 0 && (r.ledger == nil || height >= r.ledger.NextHeight()) && r.isArchiveFarBehind()
 	case r.ledger != nil:
 		return height >= r.log.NextHeight() && height > r.startup.pivot.Header.Height
 	case r.needsRefill(pivot):
