@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/async"
+	"github.com/corvane-pay/cairn/internal/engine/versions"
 	"github.com/corvane-pay/cairn/internal/ops/offline"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica"
@@ -29,6 +31,9 @@ type historyService struct {
 	// startStores holds the stores that answered when the node started, and probeErr the failures of the others.
 	startStores []*historystore.Store
 	probeErr    error
+	// importMutex guards those two once the replicas run. waitErr is set while the archive waits for a store.
+	importMutex sync.Mutex
+	waitErr     atomic.Pointer[error]
 	files       *offline.Node
 	// partitions is complete once the replicas have started.
 	partitions map[protocol.PartitionID]*historyPartition
@@ -88,18 +93,51 @@ func (n *node) loadHistoryWithRetries(configs []*replica.Config) error {
 	if h == nil {
 		return nil
 	}
-	loader := &offline.HistoryLoader{Node: h.files, DataDirectory: n.config.DataDirectory, Logger: n.logger}
+	loader := &offline.HistoryLoader{
+		Node: h.files, DataDirectory: n.config.DataDirectory, Logger: n.logger,
+		MaxSnapshotLag: protocol.BatchHeight(n.tuning.Replica.MaxArchiveLagBatches),
+	}
 	for _, config := range configs {
 		loader.Partitions = append(loader.Partitions, &offline.StartingPartition{ID: config.Partition, Store: config.Store, Log: config.Log})
 	}
 	// An execution from genesis would take days, and no later start would import a snapshot. It is short only in the launch window.
 	loader.CanUseGenesis = n.config.AccountsFile != "" && protocol.NewTimestamp(n.clock.Now()) <= n.genesis.LaunchDeadline
+	if err := n.retryWhileStoreFails(func() error { return loader.LoadHistory(h.ctx, h.startStores, h.probeErr) }); err != nil {
+		return err
+	}
+	for index, partition := range loader.Partitions {
+		if partition.IsImportDeferred {
+			n.deferSnapshotImport(loader, partition, configs[index])
+		}
+	}
+	return nil
+}
+
+// deferSnapshotImport makes the replica of config import the stored snapshot instead of genesis, if no peer offers a pivot.
+func (n *node) deferSnapshotImport(loader *offline.HistoryLoader, partition *offline.StartingPartition, config *replica.Config) {
+	h, importGenesis := n.history, config.ImportGenesis
+	config.ImportGenesis = func() error {
+		h.importMutex.Lock()
+		defer h.importMutex.Unlock()
+		err := n.retryWhileStoreFails(func() error { return loader.ImportSnapshot(h.ctx, h.startStores, h.probeErr, partition) })
+		if err != nil || len(versions.ListSavepoints(partition.Store)) > 0 {
+			return err
+		}
+		return importGenesis()
+	}
+}
+
+func (n *node) retryWhileStoreFails(load func() error) error {
+	h := n.history
+	defer h.waitErr.Store(nil)
 	for {
-		err := loader.LoadHistory(h.ctx, h.startStores, h.probeErr)
+		err := load()
 		if !errors.Is(err, offline.ErrSnapshotUnavailable) && !errors.Is(err, offline.ErrContinuationUnavailable) {
 			return err
 		}
-		n.warnings.setWarning(warningHistoryStore, fmt.Errorf("the archive waits until the store answers or is removed from history.store_urls: %w", err))
+		waitErr := fmt.Errorf("the archive waits until the store answers or is removed from history.store_urls: %w", err)
+		h.waitErr.Store(&waitErr)
+		n.warnings.setWarning(warningHistoryStore, waitErr)
 		if err := async.Sleep(h.ctx, storeRetryDelay); err != nil {
 			return err
 		}
@@ -175,6 +213,9 @@ func (n *node) updateHistoryWarning() {
 	}
 	if problems != nil {
 		problems = fmt.Errorf("history store: %w", problems)
+	}
+	if waitErr := n.history.waitErr.Load(); waitErr != nil {
+		problems = *waitErr
 	}
 	if n.history.ctx.Err() == nil {
 		n.warnings.setWarning(warningHistoryStore, problems)

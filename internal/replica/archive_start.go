@@ -10,7 +10,7 @@ import (
 // archiveSearchTimeouts is how long, in units of FetchTimeout, an empty archive neither imports genesis nor fetches a batch while it waits for its peers.
 const archiveSearchTimeouts = 2
 
-// archiveStart lets an archive that has started on an empty disk restore from its peers, instead of executing all
+// archiveStart lets an archive that has started without state restore from its peers, instead of executing all
 // batches since genesis or its store's snapshot. Without an early pivot it opens that state and runs it, so it needs no peer.
 // The refill then adds the skipped batches. See docs/internals/rejoin.md#archives.
 type archiveStart struct {

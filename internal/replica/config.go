@@ -117,7 +117,7 @@ type Config struct {
 	HasLaunched    bool
 	// UnhostedRecords holds the node's progress records of the partitions that it no longer hosts.
 	UnhostedRecords map[protocol.PartitionID]consensus.ProgressRecord
-	// ImportGenesis stores the partition's savepoint at height 0. It runs outside the loop.
+	// ImportGenesis stores the partition's savepoint at height 0, or on an archive a later one from a history store. It runs outside the loop.
 	ImportGenesis func() error
 	// CheckResources, if set, returns an error while the node is short of disk
 	// or memory. The replica then admits no operations.

@@ -41,7 +41,7 @@ type startupState struct {
 func (r *Replica) recoverLog() error {
 	config, follower := &r.config, &r.follower
 	first, last := config.Log.Bounds()
-	r.startup.archive.isPending = config.Archive && config.Recovered.Empty
+	r.startup.archive.isPending = config.Archive && (config.Recovered.Empty || len(versions.ListSavepoints(config.Store)) == 0)
 	follower.decoded = map[protocol.BatchHeight]*engine.Batch{}
 	if config.Recovered.Damaged {
 		config.Logger.Error("the batch log is damaged; fetching the lost batches from peers", "last_height", last)

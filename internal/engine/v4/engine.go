@@ -118,8 +118,8 @@ func (e *Engine) openState(callbacks engine.ExecutorConfig, state *durable.State
 }
 
 func (e *Engine) loadLatest(cache convert.ChainCache) (*durable.State, error) {
-	// The import of genesis has written through a store of its own.
-	if savepoints := e.config.Store.ListSavepoints(); savepoints[len(savepoints)-1].Height() == 0 {
+	// The import of genesis or of a stored snapshot has written through a store of its own.
+	if savepoints := e.config.Store.ListSavepoints(); savepoints[len(savepoints)-1].Height() == 0 || e.store.Rows.FindLatest() == nil {
 		if err := e.store.Rows.Reload(); err != nil {
 			return nil, err
 		}

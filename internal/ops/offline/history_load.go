@@ -39,6 +39,9 @@ type StartingPartition struct {
 	ID    protocol.PartitionID
 	Store *storage.PartitionStore
 	Log   *storage.Log
+	// IsImportDeferred reports that LoadHistory has left the partition without state. The caller must later
+	// restore it from peers, or call ImportSnapshot.
+	IsImportDeferred bool
 
 	// requiredHeight is the end of the first verified segment that was found above the log, or 0.
 	requiredHeight protocol.BatchHeight
@@ -62,7 +65,9 @@ type HistoryLoader struct {
 	DataDirectory string
 	// CanUseGenesis suppresses ErrSnapshotUnavailable.
 	CanUseGenesis bool
-	Logger        *slog.Logger
+	// MaxSnapshotLag, unless it is 0, is the number of batches after the latest snapshot above which its import is deferred.
+	MaxSnapshotLag protocol.BatchHeight
+	Logger         *slog.Logger
 
 	// failedForkCheckCount counts the calls of LoadHistory in which listStoredEnds has had a result.
 	failedForkCheckCount int
@@ -91,12 +96,37 @@ func (l *HistoryLoader) LoadHistory(ctx context.Context, stores []*historystore.
 		return err
 	}
 	for _, p := range l.Partitions {
-		err := l.Node.importLatestSnapshot(ctx, stores, p.ID, p.Store, p.Log, p.outages, l.Logger.With("partition", p.ID))
-		if err != nil && (!l.CanUseGenesis || !errors.Is(err, ErrSnapshotUnavailable)) {
-			return fmt.Errorf("partition %d: %w", p.ID, err)
+		if p.IsImportDeferred = l.isSnapshotOutdated(ctx, stores, p); p.IsImportDeferred {
+			continue
+		}
+		if err := l.ImportSnapshot(ctx, stores, p.outages, p); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// ImportSnapshot imports the latest valid snapshot, if p has no state and stores have one. outages holds the earlier
+// failures of the configured stores. It fails with ErrSnapshotUnavailable, or if the local disk does.
+func (l *HistoryLoader) ImportSnapshot(ctx context.Context, stores []*historystore.Store, outages error, p *StartingPartition) error {
+	err := l.Node.importLatestSnapshot(ctx, stores, p.ID, p.Store, p.Log, outages, l.Logger.With("partition", p.ID))
+	if err != nil && (!l.CanUseGenesis || !errors.Is(err, ErrSnapshotUnavailable)) {
+		return fmt.Errorf("partition %d: %w", p.ID, err)
+	}
+	return nil
+}
+
+// isSnapshotOutdated reports that p needs state, and that a restore from peers would replace the latest snapshot at once.
+func (l *HistoryLoader) isSnapshotOutdated(ctx context.Context, stores []*historystore.Store, p *StartingPartition) bool {
+	if l.MaxSnapshotLag == 0 || p.outages != nil || len(versions.ListSavepoints(p.Store)) > 0 {
+		return false
+	}
+	_, last := p.Log.Bounds()
+	if tip, err := p.Log.ReadHeader(last); err != nil || !tip.HasVersion(protocol.Version4) {
+		return false
+	}
+	snapshots, err := ListStoredSnapshots(ctx, stores, p.ID)
+	return err == nil && len(snapshots) > 0 && snapshots[len(snapshots)-1].Height+l.MaxSnapshotLag < last
 }
 
 // continueLogs repeats the search without each store that fails in any partition, so that one store's outage does not block the others.
