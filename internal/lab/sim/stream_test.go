@@ -302,7 +302,13 @@ func TestStreamAuditReportsEachViolation(t *testing.T) {
 		"arrives at position":    alterConsumed(func(consumed *v4.Consumed) { consumed.Sequence += 1000 }),
 		"has length":             alterAck(func(ack *v4.Ack) { ack.Length += 1000 }),
 		"no earlier batch":       alterAck(func(ack *v4.Ack) { ack.Congestion.Recipients = []protocol.ChainID{1000} }),
-		"to a congested chain":   alterAck(func(ack *v4.Ack) { ack.Congestion.Recipients = []protocol.ChainID{0, 1, 2, 3, 4, 5, 6, 7} }),
+		// It alters every ack, because the next one can end the congestion before any operation.
+		"to a congested chain": func(body *v4.Body) bool {
+			for index := range body.Acks {
+				body.Acks[index].Congestion.Recipients = []protocol.ChainID{0, 1, 2, 3, 4, 5, 6, 7}
+			}
+			return false
+		},
 		"P4": func(body *v4.Body) bool {
 			body.Blocks[0].Checkpoint, body.Blocks[0].Unfinished.Count = v4.CheckpointWithRecord, 1000
 			return true
