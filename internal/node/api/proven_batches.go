@@ -58,6 +58,10 @@ func (s *proofSearch) streamBatches(ctx context.Context, request *cairnv1.Stream
 func (s *proofSearch) verifyNextBatch(ctx context.Context, source *nodepool.Endpoint, received *cairnv1.StreamBatchesResponse,
 	cursor *streamCursor, encoding cairnv1.Encoding,
 ) (*cairnv1.StreamBatchesResponse, error) {
+	// The node may have started and then stopped a chain since the stream was opened. That ends the search, as it would prevent a new one.
+	if err := s.partition.checkNotStopped(matchEveryChain); err != nil {
+		return nil, provenError{err}
+	}
 	height := *cursor.height + 1
 	batch, err := s.server.verifyBatchInSlot(ctx, source, s.partition.id, protocol.BatchHeight(height), received)
 	if err != nil {

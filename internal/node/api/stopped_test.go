@@ -30,3 +30,12 @@ func TestDrainedNodeForwardsNoRequestForItsStoppedChain(t *testing.T) {
 	require.NoError(t, routeTo(server.locateChain(uint64(payerID+1), cairnv1.Routing_ROUTING_UNSPECIFIED)))
 	require.NoError(t, routeTo(server.locateSearch(&cairnv1.FindBlockRequest{Chain: new(uint64(payerID))})))
 }
+
+func TestRelayedStreamOfBatchesEndsOnceTheNodeStopsAChain(t *testing.T) {
+	f := newReadFixture(t)
+	search := &proofSearch{partition: f.partition}
+	f.faults.Set(fault.Settings{FailWrites: fault.Rule{Probability: 1, Chain: new(payerID)}})
+	f.saveChannels(t, 1)
+	_, err := search.verifyNextBatch(t.Context(), nil, &cairnv1.StreamBatchesResponse{}, &streamCursor{height: new(uint64)}, cairnv1.Encoding_ENCODING_CANONICAL)
+	requireReason(t, cairnv1.ErrorReason_ERROR_REASON_STOPPED, convertError(search.explainError(search.recordError(nil, err))))
+}
