@@ -49,6 +49,12 @@ Of 16.5 sampled CPU-seconds, TLS and sockets took 2.6, hashing record pages 1.6,
 | Six joiners of eight: the median one; the last, s | 11.7, 11.5; 13.3, 18.2 | 10.3, 10.2; 13.1, 12.6 |
 | The same without the extra requests at the other two | | 10.8; 12.0 |
 
+## A wiped archive
+
+It imported genesis, which took 12 s for 2 GB on these VMs, or a snapshot of up to a day ago, and then replaced that from its peers. It now waits up to 2 s for a pivot first,
+and imports only without one. A snapshot within 4,096 batches of the store's end is still imported at once, and so is any snapshot after a store has failed, because the start
+must then wait for that store. Process tests cover both orders. The gain is the import's duration, which I did not measure.
+
 ## Rejected
 
 - **Smaller outcomes.** 40 of their 56 bytes are an ID and a digest, whose length is a security margin.
