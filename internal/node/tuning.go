@@ -52,7 +52,7 @@ const (
 const chunkMemoryDivisor = 128
 
 // cAllocatorPercent is the resident memory of the C allocator, with what it retains, in percent of the block cache.
-const cAllocatorPercent = 150
+const cAllocatorPercent = 200
 
 // fixedMemoryBytes is the part of memory_limit of which the page cache, which never shrinks, gets no share.
 const fixedMemoryBytes = 500 << 20
