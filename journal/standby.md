@@ -49,6 +49,20 @@ Of 16.5 sampled CPU-seconds, TLS and sockets took 2.6, hashing record pages 1.6,
 | Six joiners of eight: the median one; the last, s | 11.7, 11.5; 13.3, 18.2 | 10.3, 10.2; 13.1, 12.6 |
 | The same without the extra requests at the other two | | 10.8; 12.0 |
 
+## On 40 machines
+
+Measured at 64ad2619 on 40 VMs of 4 cores, unaudited, with the other changes of that commit. The joiner's host lost 3% of its time to other guests.
+
+| | Wipe 1 | Wipe 2 | Restarts |
+|---|---|---|---|
+| **Took, s** | **9.6** | **8.9** | **1.5, 1.6** |
+| Plain copy, s | 14.8 | 11.8 | |
+| Last state stored, s | 8.8 | 8.2 | |
+| CPU-seconds, of which in ready partitions | 15.1, 0.3 | 14.7, 0.3 | 4.1, 0.1; 4.4, 0.2 |
+| While downloading: computing; network and other processes; waiting | 37%; 36%; 22% | | |
+
+These plain copies were twice as slow as on earlier machines, so they say little about the limit. The joiner received 329 MB/s. I have no trace that says whether its link or its sources made it wait.
+
 ## A wiped archive
 
 It imported genesis, which took 12 s for 2 GB on these VMs, or a snapshot of up to a day ago, and then replaced that from its peers. It now waits up to 2 s for a pivot first,
