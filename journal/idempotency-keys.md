@@ -38,6 +38,8 @@ was valid, with the audit, in three runs on 32 cores. The hypervisor disturbed t
 |---|---|---|---|
 | 2.84, 1.62, 2.03 | 71, 69, 67 | 32, 19, 26 | 79, 37, 50 |
 
+One audited run had a key in each of 12,000 payments/s for 100 s, on nodes of two cores and a machine with a load average of 80. With its 1.2 million keys, the rejoin took 1.83 s and downloaded 145 MB.
+
 ## Repeats under congestion
 
 The rules never refused a repeat, which sends nothing. But the mempool, twice, and the leader's first filter judged it by its legs. The API checked its recipients too. All now ask `Table.IsKeyInUse`.
