@@ -54,7 +54,7 @@ An entry without a note applies to every protocol version. The code of versions 
 | [Stalls that one member, chain or clock could cause](stalls-by-one-member.md) | |
 | [A leadership that Byzantine members cannot keep](leader-cycles.md) | From version 2 |
 | [Choosing leaders that are not slow](leader-choice.md) | Extended by [slow-leaders](slow-leaders.md) |
-| [Slow leaders, and the slowest members of a bare quorum](slow-leaders.md) | |
+| [Slow leaders, and the slowest members of a bare quorum](slow-leaders.md) | Extended by [slow-successors](slow-successors.md) |
 | [A slow leader excused its successor](slow-successors.md) | |
 | [Leaders that slow each other](leaders-that-slow-each-other.md) | |
 | [A leader does not collect garbage](leaders-and-collections.md) | |
@@ -66,7 +66,8 @@ An entry without a note applies to every protocol version. The code of versions 
 | [Proposals that carry only inputs](input-only-proposals.md) | Built and removed |
 | [Who checks owner signatures](split-signature-checks.md) | |
 | [The signature stage](signature-stage.md) | Key prediction is superseded by [signature-lists](signature-lists.md) |
-| [Owner signatures ahead of the proposal](signature-lists.md) | |
+| [Owner signatures ahead of the proposal](signature-lists.md) | Busy batches of version 4 use [drafts](drafts.md) instead |
+| [Voters build the batch while the leader does](drafts.md) | Version 4 |
 | [A cache of decompressed owner keys](owner-key-cache.md) | |
 | [Review of the voting path](voting-path-review.md) | |
 | [Throughput of a bare quorum](bare-quorum.md) | |
