@@ -48,7 +48,11 @@ One of four validators, pinned to one core, with 8.3 million chains at 8,300 pay
 | The runtime's monitor thread | 6% |
 
 Building the index shard by shard lowered `BenchmarkLoad` of `rows` from 0.68 to 0.72 s of user time to 0.37 to 0.46 (three alternating runs). Decoding no longer allocates a reader for each chain, which was 4% of the profile.
-The rest is flat. On VMs of half this speed, whose tunnel takes 4 to 5 CPU-s per GB, I expect 16 to 22 s, which misses the goal of 15.
+A later run needed 8.7 CPU-s again, but replayed 5,836 batches instead of 1,322, because [four one-core validators now certify 100 a second](leader-cost.md#the-interval-of-a-node-with-one-partition).
+The rest is flat: decoding takes 257 ns per chain, of which hashing is a quarter, and a second decoder for ordinary accounts would save about 0.6 s (estimated). On VMs of half this speed, whose tunnel takes 4 to 5 CPU-s per GB, I expect 16 to 22 s, which misses the goal of 15.
+
+**Wrong guess: handshakes.** On 480 machines a joiner's peers answered only after 1 to 4.8 s. Among 40 validators here, a whole rejoin of 1 MB took 0.21 to 0.24 CPU-s with its 39 handshakes (three runs).
+So the rest is probably the first packets between those machines, or a status that waits for the busy core. That was not examined.
 
 ## The load generator
 
