@@ -60,6 +60,9 @@ const fixedMemoryBytes = 500 << 20
 // minFreeDiskDivisor caps MinFreeDiskBytes at a fraction of a small disk.
 const minFreeDiskDivisor = 20
 
+// oneCoreVoteTreeMembers is the committee size from which messages take most of the time of a leader with one core.
+const oneCoreVoteTreeMembers = 25
+
 // maxSpareThreads bounds the default of Threads above the number of cores.
 const maxSpareThreads = 2
 
@@ -141,6 +144,9 @@ func ResolveTuning(configuration config.Node, partitionCount int) (Tuning, error
 		Peer:         peer.DefaultOptions(),
 		Replica:      replica.DefaultOptions(),
 		HistoryIndex: history.DefaultOptions(),
+	}
+	if coreCount == 1 {
+		tuning.Replica.Proposals.VoteTreeMinMembers = oneCoreVoteTreeMembers
 	}
 	tuning.Storage.BlockCacheBytes = min(tuning.Storage.BlockCacheBytes, int(blockCachePercent*(percentBytes-executableBytes/100)))
 	tuning.Storage.WriteBufferBytes = min(tuning.Storage.WriteBufferBytes, int(writeBufferPercent*percentBytes)/partitionCount)

@@ -69,6 +69,6 @@ func (a *adversary) rewriteAsDraft(message envelope, alterProposal func(*streamP
 
 	message.payload = payload
 	s.checker.observeMessage(message)
-	const draftBytes = 0
-	return append(altered.header.AppendTo([]byte{wireVersion, wireHeader}), draftBytes)
+	const draftBytes, forwarderCount = 0, 0
+	return append(altered.header.AppendTo([]byte{wireVersion, wireHeader}), draftBytes, forwarderCount)
 }

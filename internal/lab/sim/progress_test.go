@@ -23,7 +23,7 @@ func runUnderAttack(seed uint64, validatorCount int, template adversary) (s *sim
 	chosen := drawScenario(seed, getVersion())
 	chosen.validatorCount, chosen.partitionCount, chosen.leaderTerm = validatorCount, 1, 3*time.Second
 	chosen.maxNetworkDelay, chosen.maxDiskDelay = 10*time.Millisecond, 5*time.Millisecond
-	chosen.options.Proposals.VotesThroughTree = seed%2 == 0
+	chosen.options.Proposals.VoteTreeMinMembers = int(1 - seed%2)
 	s = newSimulation(seed, chosen, nil)
 	if err := s.createNetwork(); err != nil {
 		return s, 0, err

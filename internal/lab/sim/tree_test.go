@@ -11,7 +11,7 @@ func TestSeedsWithVotesThroughTheTree(t *testing.T) {
 	treeProposalCount := 0
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		chosen := drawScenario(seed, getVersion())
-		chosen.options.Proposals.VotesThroughTree, chosen.options.Proposals.SendTimePerKilobyte = true, 0
+		chosen.options.Proposals.VoteTreeMinMembers, chosen.options.Proposals.SendTimePerKilobyte = 1, 0
 		report, err := newSimulation(seed, chosen, nil).runScenario()
 		require.NoError(t, err, "seed %d", seed)
 		treeProposalCount += report.Counters["proposal through the tree"]

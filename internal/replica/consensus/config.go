@@ -123,11 +123,10 @@ type ProposalOptions struct {
 	// ForwarderWait is how long a voter waits for its forwarder before it asks the leader.
 	// It grows with the size of the proposal and the round trip time to the forwarder.
 	ForwarderWait time.Duration
-	// VotesThroughTree sends every proposal of round 0 through the tree, with its votes, lock and certificate.
-	// With 40 members a leader then handles 73 messages per batch instead of 195, and uses 18% less CPU time
-	// at light load. It is off because voters use 10% more, and a batch takes five more hops. Turn it on
-	// where one core per host limits the leader. See journal/votes-through-the-tree.md.
-	VotesThroughTree bool
+	// VoteTreeMinMembers is the committee size from which the votes, lock and certificate of round 0 pass through forwarders, or 0 for never.
+	// With 40 members a leader then handles 73 messages per batch instead of 195. It is 0 unless the node has only one core,
+	// because voters use 10% more CPU time, and a batch takes five more hops. See journal/votes-through-the-tree.md.
+	VoteTreeMinMembers int
 	// KeepsTerms stops a leader from handing over within a slot. It is off because a slow or shared host then limits
 	// its partitions. The voter benchmark's recorder, whose other members cannot lead, turns it on. That saves it a
 	// stall of 3 s for each handover. See journal/voter-gate.md.

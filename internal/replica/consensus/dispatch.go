@@ -45,7 +45,7 @@ func (m *Machine) dispatchMessage(from protocol.PublicKey, received message, pay
 			m.buffer.latestProposal = message
 		}
 		if leaves := m.tree.forwardProposal(from, message); len(leaves) > 0 && message.sharesTree {
-			m.voteTree.startBranch(from, message, leaves)
+			m.voteTree.startBranch(from, &message.header, leaves)
 		}
 		return m.routeRoundMessage(deferredMessage{from, message, m.now, payloadBytes})
 	case *lockMessage:

@@ -75,6 +75,8 @@ type headerMessage struct {
 	header protocol.Header
 	// draftBytes is the size of the draft's last part.
 	draftBytes uint32
+	// forwarders, unless it is empty, carry the votes, the lock and the certificate.
+	forwarders []protocol.MemberIndex
 }
 
 func (*headerMessage) getKind() messageKind { return kindHeader }
@@ -82,7 +84,7 @@ func (*headerMessage) getKind() messageKind { return kindHeader }
 func (m *headerMessage) getPosition() Position { return Position{Height: m.header.Height} }
 
 func (m *headerMessage) AppendTo(buffer []byte) []byte {
-	return codec.AppendUvarint(m.header.AppendTo(buffer), m.draftBytes)
+	return codec.AppendUvarints(codec.AppendUvarint(m.header.AppendTo(buffer), m.draftBytes), m.forwarders)
 }
 
 func (m *headerMessage) Decode(reader *codec.Reader) {
@@ -90,6 +92,7 @@ func (m *headerMessage) Decode(reader *codec.Reader) {
 	if m.draftBytes = codec.ReadUnsigned[uint32](reader); m.draftBytes > MaxDraftBytes {
 		reader.Failf("draft has %d bytes, expected at most %d", m.draftBytes, MaxDraftBytes)
 	}
+	m.forwarders = codec.ReadUvarints[protocol.MemberIndex](reader, protocol.MaxMembers)
 }
 
 // draftProgress counts the parts of one draft that a node has sent or received.
@@ -156,7 +159,7 @@ func (d *draftSet) hasCompleteDraft() bool {
 // CanSendDraft reports whether this node leads round 0, and most voters could rebuild its batches. The first batch of a
 // term has no draft, because a voter may not know its leader yet. The caller must know that the epoch has protocol version 4.
 func (m *Machine) CanSendDraft() bool {
-	if !m.canVote() || !m.isLeader() || m.position.Round > 0 || m.leadership.ownBatchCount == 0 || m.tree.shouldShareTree() {
+	if !m.canVote() || !m.isLeader() || m.position.Round > 0 || m.leadership.ownBatchCount == 0 {
 		return false
 	}
 	if !m.reports.anyUnavailable {
@@ -217,7 +220,7 @@ func (d *draftSet) computeDraftDigest(payload []byte) protocol.Hash {
 	return protocol.ComputeDraftDigest(d.network.ID, d.config.Partition, payload[:len(payload)-len(protocol.Signature{})])
 }
 
-// sendHeader sends proposal without its body, except to the members that need it.
+// sendHeader sends proposal without its body, except to the members that need it. It sets the fields of proposal for a vote tree.
 func (d *draftSet) sendHeader(proposal *proposalMessage) {
 	d.counters.DraftedProposals++
 	d.tree.payload = encodeMessage(proposal)
@@ -227,8 +230,22 @@ func (d *draftSet) sendHeader(proposal *proposalMessage) {
 			bodyRecipients = append(bodyRecipients, d.committee.keys[member])
 		}
 	}
-	recipients := slices.DeleteFunc(d.tree.listDirectRecipients(), func(key protocol.PublicKey) bool { return slices.Contains(bodyRecipients, key) })
-	d.sendImmediately(&headerMessage{header: proposal.header, draftBytes: uint32(d.progress[d.position.Height].lastPartBytes)}, recipients...)
+	if len(bodyRecipients) == 0 && d.tree.shouldShareTree() {
+		proposal.forwarders = d.tree.selectForwarders(0)
+		proposal.sharesTree = len(proposal.forwarders) > 0
+	}
+	// The forwarders come first, because they drop a vote that precedes the header.
+	var recipients []protocol.PublicKey
+	for _, forwarder := range proposal.forwarders {
+		recipients = append(recipients, d.committee.keys[forwarder])
+	}
+	for _, key := range d.tree.listDirectRecipients() {
+		if !slices.Contains(bodyRecipients, key) && !slices.Contains(recipients[:len(proposal.forwarders)], key) {
+			recipients = append(recipients, key)
+		}
+	}
+	draftBytes := uint32(d.progress[d.position.Height].lastPartBytes)
+	d.sendImmediately(&headerMessage{header: proposal.header, draftBytes: draftBytes, forwarders: proposal.forwarders}, recipients...)
 	d.sendPayload(d.tree.payload, bodyRecipients...)
 	if d.config.ObserveVotes {
 		d.output.ObservedProposal = d.tree.payload
@@ -286,6 +303,7 @@ func (m *Machine) handleHeader(member protocol.MemberIndex, message *headerMessa
 		return m.handleProposal(member, &proposalMessage{header: message.header}, receiveTime) // It only reports a conflict.
 	default:
 		m.drafts.awaited, m.drafts.awaitedTime = message, receiveTime
+		m.voteTree.startHeaderBranch(message)
 		if m.drafts.hasCompleteDraft() {
 			m.timer.recordProgress(m.now)
 		}
@@ -322,6 +340,7 @@ func (m *Machine) SupplyBody(now time.Time, body, evidence []byte) {
 	m.now = now
 	awaited := m.drafts.awaited
 	m.counters.RebuiltProposals++
+	m.voteTree.selectParent(awaited.forwarders)
 	if m.handleProposal(m.leader, &proposalMessage{header: awaited.header, body: body, evidence: evidence}, m.drafts.awaitedTime) != nil {
 		m.counters.InvalidMessages++
 		m.drafts.awaited = nil

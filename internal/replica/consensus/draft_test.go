@@ -130,3 +130,36 @@ func TestSuppliedBodyDoesNotExemptAHeaderFromItsChecks(t *testing.T) {
 	require.Empty(t, f.leaf.TakeOutput().Validate)
 	require.Nil(t, f.leaf.FindAwaitedHeader())
 }
+
+func TestHeaderNamesTheForwardersOfItsVotes(t *testing.T) {
+	f := newDraftFixture(t)
+	f.leader.config.Proposals.VoteTreeMinMembers = 16
+	require.True(t, f.leader.SendDraftPart(f.now, f.height, 1, []byte("last"), true))
+	f.leader.TakeOutput()
+	proposal := &proposalMessage{header: protocol.Header{Height: f.height}}
+	f.leader.sendProposal(proposal.header.ComputeHash(), proposal)
+	header := f.leader.TakeOutput().ImmediateMessages[0]
+	require.Len(t, header.To, 15)
+	require.Equal(t, f.forwarder.key, header.To[0])
+
+	f.deliverPayload(f.leader, f.forwarder, header.Payload)
+	f.deliverPayload(f.forwarder, f.leaf, f.first)
+	f.deliverFromLeader(&draftMessage{height: f.height, index: 1, isLast: true})
+	f.deliverPayload(f.leader, f.leaf, header.Payload)
+	require.Equal(t, []protocol.PublicKey{f.leader.key}, f.leaf.voteTree.listRecipients(), "a leaf that requests the body votes directly")
+	f.leaf.SupplyBody(f.now, nil, nil)
+
+	require.Equal(t, []protocol.PublicKey{f.forwarder.key}, f.leaf.voteTree.listRecipients())
+	require.Contains(t, f.forwarder.voteTree.branch.leaves, f.leaf.key)
+	require.Len(t, f.leader.voteTree.listDirectRecipients(false), 4)
+}
+
+func TestLeafIgnoresAForwarderThatIsNoMember(t *testing.T) {
+	f := newDraftFixture(t)
+	f.deliverFromLeader(&draftMessage{height: f.height, isLast: true})
+	f.deliverFromLeader(&headerMessage{header: protocol.Header{Height: f.height}, forwarders: []protocol.MemberIndex{90, 91, 92, 93}})
+
+	f.leaf.SupplyBody(f.now, nil, nil)
+
+	require.Equal(t, []protocol.PublicKey{f.leader.key}, f.leaf.voteTree.listRecipients())
+}

@@ -50,7 +50,8 @@ func (t *proposalTree) disseminateProposal(message *proposalMessage) {
 
 // shouldShareTree reports whether votes should follow the tree. Those of a distant committee go to every member.
 func (t *proposalTree) shouldShareTree() bool {
-	return t.config.Proposals.VotesThroughTree && len(t.listVoteRecipients()) == 1
+	minMembers := t.config.Proposals.VoteTreeMinMembers
+	return minMembers > 0 && len(t.committee.keys) >= minMembers && len(t.listVoteRecipients()) == 1
 }
 
 // leafState is the state of a node that gets the round's proposal from a forwarder.

@@ -7,7 +7,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
-// If a proposal has sharesTree, its votes, lock and certificate follow its tree too. A forwarder bundles the
+// If a proposal has sharesTree, or its header message has forwarders, its votes, lock and certificate follow its tree too. A forwarder bundles the
 // votes of its leaves, and sends them the lock and the certificate once it has verified those. A leader that
 // lacks votes asks their voters, which then deal with it directly for the rest of the round.
 //
@@ -64,13 +64,35 @@ func (t *voteTree) recordProposal(message *proposalMessage) {
 // isLeadingTree reports whether this node has proposed with sharesTree in the current round.
 func (t *voteTree) isLeadingTree() bool { return t.proposed[0].position == t.position }
 
-// startBranch makes this node the forwarder of leaves for message, which it has just sent them.
-func (t *voteTree) startBranch(leader protocol.PublicKey, message *proposalMessage, leaves []protocol.PublicKey) {
+// startBranch makes this node the forwarder of leaves for the proposal of header in round 0.
+func (t *voteTree) startBranch(leader protocol.PublicKey, header *protocol.Header, leaves []protocol.PublicKey) {
 	t.sendBundle()
-	t.branch = branch{position: message.getPosition(), leader: leader, leaves: leaves, voterCount: 1, voters: map[protocol.Phase][]protocol.PublicKey{}}
+	t.branch = branch{position: Position{Height: header.Height}, leader: leader, leaves: leaves, voterCount: 1, voters: map[protocol.Phase][]protocol.PublicKey{}}
 	for _, leaf := range leaves {
-		if member, _ := t.committee.record.FindMember(leaf); isActive(&message.header, member) {
+		if member, _ := t.committee.record.FindMember(leaf); isActive(header, member) {
 			t.branch.voterCount++
+		}
+	}
+}
+
+// startHeaderBranch starts a branch if the header message of the round's leader names this node as a forwarder.
+func (t *voteTree) startHeaderBranch(message *headerMessage) {
+	c, leader := t.committee, t.committee.keys[t.leader]
+	index := slices.Index(message.forwarders, c.self)
+	if index >= 0 && c.isMember && len(message.forwarders) == c.countForwarders() && t.branch.position != t.position {
+		t.startBranch(leader, &message.header, c.listLeaves(leader, message.forwarders, index))
+	}
+}
+
+// selectParent makes this node vote through the one of forwarders whose leaf it is, if there is one.
+func (t *voteTree) selectParent(forwarders []protocol.MemberIndex) {
+	c := t.committee
+	if len(forwarders) != c.countForwarders() {
+		return
+	}
+	for index, forwarder := range forwarders {
+		if int(forwarder) < len(c.keys) && slices.Contains(c.listLeaves(c.keys[t.leader], forwarders, index), t.key) {
+			t.parent = c.keys[forwarder]
 		}
 	}
 }

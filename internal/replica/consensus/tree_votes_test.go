@@ -13,7 +13,7 @@ import (
 func launchVoteTreeCluster(t *testing.T, memberCount, observerCount int) *cluster {
 	t.Helper()
 	c := newCluster(1, memberCount, observerCount)
-	c.proposalOptions.VotesThroughTree = true
+	c.proposalOptions.VoteTreeMinMembers = 1
 	c.changeEpochs(func(record *protocol.EpochRecord) { record.LeaderTerm = time.Hour })
 	startCluster(t, c).runFor(4 * time.Second)
 	return c
@@ -34,7 +34,9 @@ func TestVotesThroughTheTreeSpareTheLeaderMostMessages(t *testing.T) {
 	countLeaderMessages := func(usesTree bool) int {
 		c := launchVoteTreeCluster(t, 40, 0)
 		leader, leaderCount, totalCount := c.findLeader(), 0, 0
-		leader.machine.config.Proposals.VotesThroughTree = usesTree
+		if !usesTree {
+			leader.machine.config.Proposals.VoteTreeMinMembers = 41
+		}
 		require.True(t, c.runBatches(2, time.Second))
 		c.filter = func(from, to *node, _ message) bool {
 			if from != to {
@@ -114,7 +116,7 @@ func TestRandomSchedulesWithVotesThroughTheTreeAreSafeAndLive(t *testing.T) {
 				t.Parallel()
 				for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 					s := newSchedule(seed, memberCount, profile)
-					s.proposalOptions.VotesThroughTree = true
+					s.proposalOptions.VoteTreeMinMembers = 1
 					require.NoError(t, s.runSchedule(), "seed %d", seed)
 				}
 			})
