@@ -40,8 +40,7 @@ That interval protects other partitions from a leader's cost. A node with one pa
 | CPU time per payment and validator, us | 43, 41, 40 | 51, 51, 54 |
 
 **Not changed: the order of the certificate's broadcast and its write.** On 480 machines the write seemed to take 12 ms, because the same core first sends 39 copies. The leader needs both
-before it builds, and the voters need the certificate before they can use the next draft, so another order only moves the wait (reasoned, not measured). Sending fewer copies would help: by
-forwarders, 33 of about 205 messages. That needs a fallback for a silent forwarder, which [the whole tree](votes-through-the-tree.md) has and drafts do not.
+before it builds, and the voters need the certificate before they can use the next draft, so another order only moves the wait (reasoned, not measured). Sending fewer copies does help: see [the vote tree](votes-through-the-tree.md#on-one-core-machines).
 
 ## Two nodes on one machine
 

@@ -54,6 +54,22 @@ The rest is flat: decoding takes 257 ns per chain, of which hashing is a quarter
 **Wrong guess: handshakes.** On 480 machines a joiner's peers answered only after 1 to 4.8 s. Among 40 validators here, a whole rejoin of 1 MB took 0.21 to 0.24 CPU-s with its 39 handshakes (three runs).
 So the rest is probably the first packets between those machines, or a status that waits for the busy core. That was not examined.
 
+## One partition on 40 one-core machines
+
+**Measured** once at 7130fc4b, with 8.3 million chains at 8,300 payments/s, before the vote tree became the default there. The audit passed, and **the run was not valid**.
+
+| | |
+|---|---|
+| Rejoin; its limit, a plain copy of 803 MB | 25.5 s; 7.3 s |
+| Peers answered; state stored; ready | 0.7; 20.5; 25.5 s |
+| The joiner's core while downloading: the node; the tunnel; other guests; waiting | 57%; 26%; 16%; 1% |
+| The joiner's CPU time; its peak memory | 16.1 s; 2.9 GB |
+| Settlement p99 during the rejoin; in the first 10 s of load | 845 ms; 2,547 ms |
+| Median batch; its limit | 103 ms; 28 ms |
+
+The joiner is busy throughout, so my estimate of 16 to 22 s was too low, mainly by the other guests' share. One core of that speed cannot reach 15 s: the copy alone takes half of it.
+[The leader](votes-through-the-tree.md#on-one-core-machines) sets the p99. More partitions would relieve both.
+
 ## The load generator
 
 It needs 36 us per payment at a latency of 100 ms, and 51 us at 8 ms, where the client's messages are smaller. A third is the signature, and nothing else exceeds a tenth, so it was not made cheaper.

@@ -39,5 +39,23 @@ leader with the tree, signatures are 21%, the transport 21%, the Go scheduler 12
 
 ## Choice
 
-Off by default. The committee as a whole uses 8% more CPU time, and a batch is slower. It should pay only where a leader's single core is the limit and a
+It was off by default. The committee as a whole uses 8% more CPU time, and a batch is slower. It should pay only where a leader's single core is the limit and a
 message costs more than on loopback, and that was not measured.
+
+## On one-core machines
+
+That case is now **measured**: 40 VMs of one core with one partition, one run of 15 s each, without an audit. The direct runs had drafts, which the tree then excluded.
+The two sides had different leaders, and the direct side's load generator lost more time to other guests, though it was at most 92 and 289 ms late.
+
+| | 2,500/s, direct | 2,500/s, tree | 14,000/s, direct | 14,000/s, tree |
+|---|---|---|---|---|
+| Median batch, ms | 79 | 54 | 203 | 177 |
+| Its operations | 181 | 144 | 3,686 | 2,611 |
+| From the prepare votes to the logged certificate, ms | 54 | 27 | 62 | 47 |
+| Settlement p50 / p99, ms | 283 / 509 | 168 / 310 | 1,530 / 3,482 | 794 / 3,891 |
+
+The tree halves the fixed part, and drafts need less time for each operation. So a header message can now name forwarders, and the tree is the default of a node with one core in a committee of at least 25.
+That threshold is a guess. With more cores it stays off.
+
+**What stands in the way.** A leader verifies every forwarded owner signature before it proposes. That was 41% of its CPU time at 8,300 payments/s, or 25 us each (one profile of seven local validators), and the build 13%.
+On those VMs that fills about 40% of the core. Checking only its own half would need a rule for a member that forwards a forgery, which then costs a round.
