@@ -68,6 +68,7 @@ An entry without a note applies to every protocol version. The code of versions 
 | [The signature stage](signature-stage.md) | Key prediction is superseded by [signature-lists](signature-lists.md) |
 | [Owner signatures ahead of the proposal](signature-lists.md) | Busy batches of version 4 use [drafts](drafts.md) instead |
 | [Voters build the batch while the leader does](drafts.md) | Version 4 |
+| [A leader's host skips the other partitions' signatures](shedding-checks.md) | Version 4 |
 | [A cache of decompressed owner keys](owner-key-cache.md) | |
 | [Review of the voting path](voting-path-review.md) | |
 | [Throughput of a bare quorum](bare-quorum.md) | |

@@ -31,6 +31,10 @@ type Options struct {
 	MaintenanceInterval time.Duration
 	// CensorshipTimeout is how long a leader with spare capacity may leave out an operation.
 	CensorshipTimeout time.Duration
+	// ShedBelowSpareCores is the number of spare cores below which a node that leads one partition defers the
+	// owner signatures of the others. That saves its host a fifth of its CPU time (estimated). It is 0, for
+	// never, until separate machines show a gain. Try 0.8 where leaders' hosts are saturated. See journal/shedding-checks.md.
+	ShedBelowSpareCores float64
 	// FetchTimeout is the wait for a peer's batches before another peer is asked.
 	FetchTimeout time.Duration
 	// FetchBytes is the size at which a response with batches ends.

@@ -24,7 +24,8 @@ func (b *rebuilder) handlePart(received *consensus.DraftPart) {
 	if !r.isParticipating() {
 		return
 	}
-	if part := b.AddPart(received, r.ledger.NextHeight()); part != nil && received.MustCheckSignature != nil {
+	part := b.AddPart(received, r.ledger.NextHeight())
+	if part != nil && received.MustCheckSignature != nil && !r.shedder.shouldShed(&r.follower.applied.Header) {
 		list := consensus.SignatureList{Height: received.Height, Sender: received.Sender, Checks: part.ListChecks(r.network.ID, received.MustCheckSignature)}
 		r.signatures.startEarlyJob(&list, r.mempool.IsSignatureVerified)
 	}
@@ -51,7 +52,7 @@ func (b *rebuilder) continueRebuild() bool {
 		draft.Stage = drafts.StageClosed
 	case awaited == nil:
 		return false
-	case b.FindBuilt(awaited) != nil:
+	case draft != nil && b.FindBuilt(awaited) == draft:
 		r.machine.SupplyBody(r.gate.Now(), draft.Rebuilt.GetExecution().Body().Encoded(), draft.Evidence)
 	default:
 		r.machine.RequestBody(r.gate.Now())

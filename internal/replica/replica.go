@@ -52,6 +52,7 @@ type Replica struct {
 	admission   admissionCheck
 	signatures  signatureStage
 	candidates  candidateSet
+	shedder     checkShedder
 	draftSender draftSender
 	rebuilder   rebuilder
 	checkpoints checkpointRequests
@@ -92,6 +93,7 @@ func New(config Config) (*Replica, error) {
 	}
 	r.options = &r.config.Options
 	r.drain.config, r.committeeCheck.config = &r.config, &r.config
+	r.shedder.config = &r.config
 	r.draftSender.replica, r.rebuilder.replica = r, r
 	r.startup.storeLoop.Loop = config.Loop
 	r.startup.standby = r.newStandby()

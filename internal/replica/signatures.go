@@ -54,6 +54,8 @@ type proposalSignatures struct {
 	confirmed []earlyCheck
 	// listedCount is the number of early checks that are in the batch, whether or not the vote needs them.
 	listedCount int
+	// isDeferred makes the caller of startLateJob start the late job. That clears it if the job is empty.
+	isDeferred bool
 }
 
 // verifyRequests returns, for each request, nil or why it is not authorized. Any goroutine may call it.
@@ -194,7 +196,9 @@ func (s *signatureStage) startLateJob(
 			signatures.late.checks = append(signatures.late.checks, check)
 		}
 	}
-	s.startJob(&signatures.late)
+	if signatures.isDeferred = signatures.isDeferred && len(signatures.late.checks) > 0; !signatures.isDeferred {
+		s.startJob(&signatures.late)
+	}
 }
 
 func (s *signatureStage) startJob(job *signatureJob) {

@@ -61,6 +61,7 @@ func (r *Replica) prepareValidation(proposal consensus.Validation, arrivalTime t
 	proposal.Prepared = proposal.Prepared || r.machine.IsPrepared(proposal.HeaderHash)
 	executed := &candidate{headerHash: proposal.HeaderHash, arrivalTime: arrivalTime}
 	executed.signatures = &proposalSignatures{early: r.signatures.takeEarlyJob(proposal.Header.Height)}
+	executed.signatures.isDeferred = rebuilt != nil && executed.signatures.early == nil && r.shedder.shouldShed(&r.follower.applied.Header)
 	if err := r.config.Verifier.CheckGeneration(&r.follower.applied.Header, proposal.Header); err != nil && !proposal.Prepared {
 		r.runTask(func() { r.rejectCandidate(executed, err) })
 		return nil, nil
@@ -78,6 +79,9 @@ func (r *Replica) prepareValidation(proposal consensus.Validation, arrivalTime t
 		}
 		r.candidates.addCandidate(executed)
 		r.candidates.pending = append(r.candidates.pending, executed)
+		if signatures := executed.signatures; signatures != nil && signatures.isDeferred {
+			r.shedder.scheduleCheck(&signatures.late, r.policy.LastDuration(), r.signatures.startJob)
+		}
 		if len(missingSources) > 0 {
 			r.fetchSources(executed, missingSources)
 		}

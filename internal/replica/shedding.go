@@ -1,0 +1,47 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/corvane-pay/cairn/internal/protocol"
+)
+
+// sheddingSuspension follows a batch whose lock was late, and may have needed this node's vote.
+const sheddingSuspension = time.Second
+
+// checkShedder spares a busy host that leads one partition the owner signatures of the others. Its prepare votes would usually
+// be too late for their locks, and a lock makes the check unnecessary. It never votes without one of the two. See journal/shedding-checks.md.
+type checkShedder struct {
+	config *Config
+	// lateLockTime is when a deferred check last had to start.
+	lateLockTime time.Time
+}
+
+// shouldShed reports whether to defer the checks of the batch that follows parent.
+func (s *checkShedder) shouldShed(parent *protocol.Header) bool {
+	config := s.config
+	if config.GetSpareCores == nil || config.ListHostedTips == nil || config.GetSpareCores() >= config.Options.ShedBelowSpareCores ||
+		config.Loop.Now().Sub(s.lateLockTime).Abs() < sheddingSuspension {
+		return false
+	}
+	epoch := config.Verifier.LatestEpoch()
+	self, isMember := epoch.FindMember(config.Signer.PublicKey())
+	// The members that lead no partition must reach the durability margin, which leaves a lock some slack.
+	if !isMember || parent.Epoch != epoch.Epoch || parent.Leadership.Active.Count()-config.HostedPartitionCount < epoch.Margin() {
+		return false
+	}
+	return slices.ContainsFunc(config.ListHostedTips(), func(tip *protocol.Header) bool {
+		return tip.Partition != config.Partition && tip.NextEpoch() == epoch.Epoch && tip.Leadership.Leader == self
+	})
+}
+
+// scheduleCheck calls start on the loop unless a lock or a certificate cancels job first. A lock usually takes under half of parentDuration.
+func (s *checkShedder) scheduleCheck(job *signatureJob, parentDuration time.Duration, start func(*signatureJob)) {
+	s.config.Loop.Schedule(min(parentDuration, s.config.Options.Consensus.MarginWait), func() {
+		if !job.isCanceled.Load() {
+			s.lateLockTime = s.config.Loop.Now()
+			start(job)
+		}
+	})
+}
