@@ -51,6 +51,23 @@ A voter's build and its signatures share those cores, and the leader waits for i
 **The cost** is CPU time. A build took about 1.5 us per payment more than decoding and executing (`BenchmarkVoter`), shorter batches are more frequent, and a part that is sent ahead is one more signed message.
 `cairn bench voter` gave 30.9 instead of 27.0 us in one pair of runs, on a busy machine at 10,000/s per partition.
 
+## Results on 40 machines
+
+**Measured** at 64ad2619 on 40 VMs of 4 cores with a round trip of 6 to 7 ms, one run each, without an audit. These hosts were slower than the earlier ones.
+
+| | Whole proposals | Drafts, and operations ahead |
+|---|---|---|
+| 30,000/s: median batch, ms | 31.9 | 27.9 |
+| Settlement p50 / p99, ms | 134 / 270 | 119 / 258 |
+| CPU time per payment and validator, us | 56 | 57 |
+| 80,000/s: median batch, ms | 66.5 | 56.6 |
+| From the build's start to a valid batch, ms | 37.0 | 24.4 |
+| Settlement p50 / p99, ms | 341 / 1,338 | 310 / 1,005 |
+| CPU time per payment and validator, us | 26 | 29 |
+
+I had estimated a quarter less at 80,000/s, and got 9%. The added CPU time lengthens every other step, and the slowest batches now wait for [their leader's saturated host](shedding-checks.md).
+At 100,000/s the network kept up, with a p99 of 3.3 s.
+
 ## What failed, and wrong guesses
 
 - **`Build` was not a function of the certified state.** The checkpoint schedule depends on when a node started, so the draft carries the leader's plan. A property test then found a second
@@ -58,6 +75,7 @@ A voter's build and its signatures share those cores, and the leader waits for i
 - The first version drew the header's nonce inside the build, after the draft had left. Every rebuild failed, and every simulator seed still passed, because the fallback works.
   Hence `cairn_failed_rebuilds_total`, and tests in which no node serves batches.
 - The simulator's Byzantine leaders sent 2 drafts in 40 seeds, because they lose their term with its first batch, which has none. They now draft that one too: 76 in 60 seeds.
+- A header that arrived after its batch had been fetched crashed the voter. A review found it, and no simulator seed had.
 - I expected equal CPU time, since a voter no longer decodes and hashes a received body. A build chooses each block before it executes that, and sorts and encodes.
 
 ## The other steps of a payment

@@ -177,6 +177,9 @@ func (s *signatureStage) startLateJob(
 	signatures *proposalSignatures, authorizations []engine.Request,
 	isAssigned func(protocol.Hash) bool, isVerified func(protocol.SignatureCheck) bool,
 ) {
+	if signatures.early != nil {
+		signatures.confirmed = make([]earlyCheck, 0, min(signatures.early.checkCount, len(authorizations)))
+	}
 	for index := range authorizations {
 		request := &authorizations[index]
 		if request.Operation.Kind == protocol.OperationChangeCommittee {

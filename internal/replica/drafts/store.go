@@ -3,6 +3,7 @@ package drafts
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/engine"
@@ -141,13 +142,14 @@ func (p *Part) ListChecks(network protocol.Hash, isAssigned func(protocol.Hash) 
 
 // BuildBatch sets d.Rebuilt and d.Evidence, once. It may run outside the loop while no other call uses d.
 func (d *Draft) BuildBatch(drafter engine.Drafter) error {
-	var numbered []engine.Request
+	lists := make([][]engine.Request, len(d.parts))
 	for index, part := range d.parts {
 		if part == nil {
 			return fmt.Errorf("draft lacks part %d", index)
 		}
-		numbered = append(numbered, part.decodeRequests()...)
+		lists[index] = part.decodeRequests()
 	}
+	numbered := slices.Concat(lists...)
 	last := d.parts[len(d.parts)-1].reader
 	operations := make([]engine.Request, 0, min(len(numbered), MaxOperations))
 	for range last.ReadCount(MaxOperations) {
