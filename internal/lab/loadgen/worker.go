@@ -89,9 +89,17 @@ func (w *Worker) serveConnection(ctx context.Context, connection net.Conn) error
 		cancel()
 	})
 	err = sendUpdates(run, attempts, func(update *shardUpdate) error {
+		if err := ctx.Err(); err != nil {
+			return err // The report of a canceled run would hide that its schedule has ended early.
+		}
 		_ = connection.SetWriteDeadline(time.Now().Add(updateTimeout))
 		return encoder.Encode(update)
 	})
+	if err == nil {
+		// The coordinator closes first, because a reset could discard the report.
+		_ = connection.SetReadDeadline(time.Now().Add(updateTimeout))
+		reader.Wait()
+	}
 	cancel()
 	run.Wait()
 	return err
