@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/partition"
@@ -21,6 +22,25 @@ type batchExecutor struct {
 	streams *streams
 	// scratchBatch is the memory in which a rebuilt body is checked.
 	scratchBatch v4.Batch
+	// peakBytes is the size of the largest batch that those two have held, and peakTime the time of the latest one near that size.
+	peakBytes int
+	peakTime  protocol.Timestamp
+}
+
+// The memory of an execution, which is about ten times its batch, is freed once no batch has had an eighth of that size for spareLifetime.
+const (
+	retainedBatchBytes = 16 << 10
+	spareLifetime      = 5 * time.Second
+)
+
+// keepSpare takes the execution of a committed batch.
+func (b *batchExecutor) keepSpare(result *partition.Execution, batchBytes int, now protocol.Timestamp) {
+	b.spare, b.peakBytes = result, max(b.peakBytes, batchBytes)
+	if batchBytes >= b.peakBytes/8 {
+		b.peakTime = now
+	} else if b.peakBytes > retainedBatchBytes && now.Sub(b.peakTime) >= spareLifetime {
+		b.spare, b.scratchBatch, b.peakBytes = nil, v4.Batch{}, 0
+	}
 }
 
 // execution implements engine.Execution.

@@ -92,7 +92,7 @@ func (x *Executor) Commit(executed engine.Execution, certificate *protocol.Certi
 	if err := x.commitBatch(e.result, certificate, x.saver); err != nil {
 		return err
 	}
-	x.spare = e.result
+	x.keepSpare(e.result, len(e.batch.Encoded), certificate.Header.Timestamp)
 	x.recordBatch(e.batch, isSavepoint)
 	x.repairer.recordBatch(&engine.Batch{Certificate: certificate, Body: e.Body()}, isSavepoint)
 	return nil

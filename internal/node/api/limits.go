@@ -51,7 +51,7 @@ const (
 	proverBatchCount = 8
 	// recentTimestampCount is the number of batch timestamps kept per partition, so
 	// that a search by time does not decode a batch for each probe.
-	recentTimestampCount = 1 << 16
+	recentTimestampCount = 1 << 14
 	// fingerprintBatchCount is the number of batches in a fingerprintRing: a few minutes.
 	fingerprintBatchCount = 1 << 12
 )

@@ -19,6 +19,8 @@ const (
 	// creditRetention is the least time for which a credit stays in the index. It covers a client's
 	// change of nodes, or a stall of its process, after which tracing thousands of credits would take seconds.
 	creditRetention = 3 * time.Second
+	// minReusedCredits is the size from which a generation of the index passes its memory on.
+	minReusedCredits = 1024
 	// traceDelay is the wait before a credit is first traced. The wait between
 	// further attempts doubles from traceInterval up to maxTraceDelay.
 	traceDelay    = time.Second
@@ -129,6 +131,9 @@ func (t *creditTracker) indexBatch(batch *engine.Batch, now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if now.Sub(t.rotatedAt) > creditRetention {
+		if t.older.Len() < minReusedCredits {
+			t.older = cpucache.Map[apiconv.CreditKey, indexedCredit]{} // It may still have the capacity of a burst.
+		}
 		t.older.Clear()
 		t.recent, t.older, t.rotatedAt = t.older, t.recent, now
 	}

@@ -11,8 +11,8 @@ import (
 	"github.com/corvane-pay/cairn/internal/ring"
 )
 
-// retainedQueueBytes is the capacity up to which a queue keeps its memory when it empties.
-const retainedQueueBytes = 1 << 20
+// retainedQueueBytes is the capacity up to which a queue keeps its memory when it empties. A node has several for each pair of partitions.
+const retainedQueueBytes = 64 << 10
 
 // leafTag precedes a message's content in the preimage of its leaf.
 var leafTag = new(v4.Message).AppendLeafPreimage(nil)[:v4.LeafTagBytes]
