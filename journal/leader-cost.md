@@ -39,6 +39,9 @@ That interval protects other partitions from a leader's cost. A node with one pa
 | Settlement p99, ms | 172, 138, 142 | 97, 84, 73 |
 | CPU time per payment and validator, us | 43, 41, 40 | 51, 51, 54 |
 
+Each batch also stores a certificate of about 2 KB. At 1,000 payments/s in a partition, 60 batches a second instead of 27 add about 65 bytes to each payment's history (calculated).
+A node with several idle cores already had an interval below its batches' duration.
+
 **Not changed: the order of the certificate's broadcast and its write.** On 480 machines the write seemed to take 12 ms, because the same core first sends 39 copies. The leader needs both
 before it builds, and the voters need the certificate before they can use the next draft, so another order only moves the wait (reasoned, not measured). Sending fewer copies does help: see [the vote tree](votes-through-the-tree.md#on-one-core-machines).
 

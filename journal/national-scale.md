@@ -47,7 +47,7 @@ One of four validators, pinned to one core, with 8.3 million chains at 8,300 pay
 | The tail and the batches after the pivot | 9% |
 | The runtime's monitor thread | 6% |
 
-Building the index shard by shard lowered `BenchmarkLoad` of `rows` from 0.68 to 0.72 s of user time to 0.37 to 0.46 (three alternating runs). Decoding no longer allocates a reader for each chain, which was 4% of the profile.
+Building the index shard by shard lowered `BenchmarkLoad` of `rows` from 0.68 to 0.72 s of user time to 0.37 to 0.46 (three alternating runs). That work now follows the last piece, which delays a joiner with spare cores by about 0.2 s at this size (estimated). Decoding no longer allocates a reader for each chain, which was 4% of the profile.
 A later run needed 8.7 CPU-s again, but replayed 5,836 batches instead of 1,322, because [four one-core validators now certify 100 a second](leader-cost.md#the-interval-of-a-node-with-one-partition).
 The rest is flat: decoding takes 257 ns per chain, of which hashing is a quarter, and a second decoder for ordinary accounts would save about 0.6 s (estimated). On VMs of half this speed, whose tunnel takes 4 to 5 CPU-s per GB, I expect 16 to 22 s, which misses the goal of 15.
 

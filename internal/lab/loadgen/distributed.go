@@ -27,7 +27,7 @@ func StartOnWorkers(ctx context.Context, target *Target, workload *Synthetic, ad
 	distributed := &distributedWorkload{Synthetic: workload, shards: make([]remoteShard, len(addresses))}
 	group, prepareContext := errgroup.WithContext(ctx)
 	for index, address := range addresses {
-		request := shardRequest{workload.profile, options.Wait, options.Timeout, options.FailOnOverload}
+		request := shardRequest{workload.profile, workload.accountsChecksum, options.Wait, options.Timeout, options.FailOnOverload}
 		request.Profile.ShardIndex, request.Profile.ShardCount = index, len(addresses)
 		group.Go(func() error {
 			if err := distributed.shards[index].prepareShard(prepareContext, address, token, &request); err != nil {

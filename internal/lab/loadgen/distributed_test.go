@@ -107,13 +107,15 @@ func TestStopEndsTheScheduleOfAWorkerAndItsLossIsAFailure(t *testing.T) {
 	}
 }
 
-func TestWorkerRefusesAnotherKeyring(t *testing.T) {
+func TestWorkerRefusesAnotherKeyringAndOtherAccounts(t *testing.T) {
 	target, _ := newWorkerTarget()
 	address, _ := startWorker(t, target)
 	other, _ := newWorkerTarget()
 	other.keyring.OwnerSeed = &netdir.PrivateKey{2}
 	_, err := StartOnWorkers(t.Context(), other, newWorkload(t, workerAccountCount, 1, func(*Profile) {}), []string{address}, Options{})
 	require.ErrorContains(t, err, "different networks or keyrings")
+	_, err = StartOnWorkers(t.Context(), target, newWorkload(t, workerAccountCount+1, 1, func(*Profile) {}), []string{address}, Options{})
+	require.ErrorContains(t, err, "lists other chains")
 }
 
 func TestEveryFieldOfAnAttemptReachesTheCoordinator(t *testing.T) {

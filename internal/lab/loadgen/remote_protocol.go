@@ -27,10 +27,11 @@ const (
 )
 
 type shardRequest struct {
-	Profile        Profile
-	Wait           client.Wait
-	Timeout        time.Duration
-	FailOnOverload bool
+	Profile          Profile
+	AccountsChecksum uint64
+	Wait             client.Wait
+	Timeout          time.Duration
+	FailOnOverload   bool
 }
 
 type shardUpdate struct {

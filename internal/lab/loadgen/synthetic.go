@@ -29,7 +29,8 @@ const (
 	// indexBits holds the index of any payment at maxRate and maxDuration.
 	indexBits = 40
 	// ratePerScheduler keeps each signing goroutine below a third of a core.
-	ratePerScheduler = 8000
+	ratePerScheduler   = 8000
+	checksumMultiplier = 0x9e3779b97f4a7c15
 )
 
 // Profile describes a synthetic workload. Start from DefaultProfile.
@@ -111,6 +112,8 @@ type Synthetic struct {
 	isShardSender []bool
 	// cumulativeWeights holds the running total of the merchants' Zipf weights.
 	cumulativeWeights []float64
+	// accountsChecksum covers the IDs from which the chains were chosen.
+	accountsChecksum uint64
 }
 
 // NewSynthetic divides accounts, which are in ID order, into senders, merchants and relays.
@@ -122,6 +125,7 @@ func NewSynthetic(profile Profile, accounts []Account) (*Synthetic, error) {
 	s := &Synthetic{profile: profile}
 	var candidates []Account
 	for _, account := range accounts {
+		s.accountsChecksum = (s.accountsChecksum + uint64(account.ID) + 1) * checksumMultiplier
 		if account.IsRelay {
 			s.relays = append(s.relays, account.ID)
 		} else {

@@ -69,7 +69,7 @@ func (w *Worker) serveConnection(ctx context.Context, connection net.Conn) error
 	_ = connection.SetDeadline(time.Now().Add(prepareTimeout))
 	var workload *Synthetic
 	if err == nil {
-		workload, err = w.prepareShard(ctx, request.Profile)
+		workload, err = w.prepareShard(ctx, &request)
 	}
 	if err != nil {
 		_ = encoder.Encode(&shardUpdate{Error: err.Error()}) // The coordinator may be gone.
@@ -118,10 +118,13 @@ func (w *Worker) readRequest(connection net.Conn, decoder *gob.Decoder) (request
 	return request, decoder.Decode(&request)
 }
 
-func (w *Worker) prepareShard(ctx context.Context, profile Profile) (*Synthetic, error) {
-	workload, err := NewSynthetic(profile, w.accounts)
+func (w *Worker) prepareShard(ctx context.Context, request *shardRequest) (*Synthetic, error) {
+	workload, err := NewSynthetic(request.Profile, w.accounts)
 	if err != nil {
 		return nil, err
+	}
+	if workload.accountsChecksum != request.AccountsChecksum {
+		return nil, errors.New("the coordinator lists other chains than the worker: give both the same accounts file, or restart the worker")
 	}
 	w.target.prepareKeys(workload)
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)

@@ -129,7 +129,7 @@ func newBenchCapacityCommand() *cobra.Command {
 	flags.DurationVar(&options.Duration, "duration", 2*time.Minute, "how long the final rate must be held")
 	flags.DurationVar(&options.ProbeDuration, "probe-duration", 15*time.Second, "length of each trial of the search")
 	flags.Float64Var(&options.MinRate, "min-rate", 0, "lowest rate to try (default a sixteenth of --rate)")
-	flags.Float64Var(&options.MaxRate, "max-rate", 0, "highest rate to try; the value of --rate skips the search")
+	flags.Float64Var(&options.MaxRate, "max-rate", 0, "highest rate to try; with this and --min-rate equal to --rate, there is one trial")
 	flags.IntVar(&options.PausedValidatorCount, "paused-validators", 0, "number of validators to pause during the middle third of each trial")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := cmp.Or(benchmark.parseFlags(), options.Validate(benchmark.config.Profile.Rate)); err != nil {
