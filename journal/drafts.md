@@ -65,6 +65,9 @@ A voter's build and its signatures share those cores, and the leader waits for i
 | Settlement p50 / p99, ms | 341 / 1,338 | 310 / 1,005 |
 | CPU time per payment and validator, us | 26 | 29 |
 
+Drafts without operations ahead, run later on the same hosts, gained nothing: 140 / 302 ms and 362 / 1,254 ms. At 30,000/s few batches reach the
+128 operations of a part, so that difference mostly shows the noise between runs, which is as large as the gain there.
+
 I had estimated a quarter less at 80,000/s, and got 9%. The added CPU time lengthens every other step, and the slowest batches now wait for [their leader's saturated host](shedding-checks.md).
 At 100,000/s the network kept up, with a p99 of 3.3 s.
 
