@@ -36,6 +36,8 @@ An entry without a note applies to every protocol version. The code of versions 
 | [Converting a drained partition](conversion.md) | Versions 3 to 4 |
 | [An independent review of version 4's libraries](version-4-review.md) | Version 4 |
 | [An independent review of version 4's storage and rejoin](version-4-storage-review.md) | Version 4 |
+| [The pause of the upgrade](upgrade-pause.md) | Versions 3 to 4 |
+| [Checking version 4 against the bugs of earlier releases](version-4-acceptance.md) | Version 4 |
 | [Version 4 as the default](version-4-default.md) | Version 4 |
 | [Version 4 on 40 machines, again](version-4-second-measurement.md) | Version 4 |
 | [The hard cases on 40 machines](version-4-hard-cases.md) | Version 4 |

@@ -43,7 +43,7 @@ A replica waits for the savepoint, and opens its ledger again by the path of eve
 1,500 seeds of the simulator with ordinary faults found no defect. Its disasters, moved around the upgrade, failed in 73 of 600 runs, all without demanding a resume statement. In 72, a partition's last surviving batch
 was two epochs behind, which any two quick committee changes can cause, and the fence waited for an answer that could not come. It now says that the state is old.
 Another 800 runs found two more defects. Such a partition did not take a statement from a peer, because it could not compare the named batch. And a node that had restored the last savepoint
-stopped at its conversion if its log awaited a refill. One case is open: only the certificate of a switch survives, so every fence answer names an epoch that nobody can prove (seed 15 of "loss of every disk").
+stopped at its conversion if its log awaited a refill. One case was [fixed later](upgrade-pause.md#faults): only the certificate of a switch survives, so every fence answer names an epoch that nobody can prove (seed 15 of "loss of every disk").
 
 ## Where the time goes
 

@@ -58,7 +58,7 @@ formats in the mock peer. Two scripts of that mock had passed before their port,
 | Regression | Cause | Result |
 |---|---|---|
 | 150 concurrent reads with proofs took a node with a limit of 256 MiB to 347 and 393 MiB. Version 3: 191 MiB. | A payroll's block is a checkpoint, and each proof decoded its record of 10,000 messages, outside every budget. | Fixed. The saved entry has the record's hash, so a proof reads no part. 129, 133 and 140 MiB |
-| A restore of 100,000 chains with records in 8 partitions peaks at 153 to 156 MiB, with a limit of 128. Version 3: 118 to 124 MiB. | Every chain is in memory. Of 104 MB live, the chains' details take 47, rows 21, the manifest 5, I/O buffers 13 and the API 7. | **Open.** It needs about 70 MB (estimated), and so a compact form for a chain whose only detail is the root of its records. |
+| A restore of 100,000 chains with records in 8 partitions peaks at 153 to 156 MiB, with a limit of 128. Version 3: 118 to 124 MiB. | Every chain is in memory. Of 104 MB live, the chains' details take 47, rows 21, the manifest 5, I/O buffers 13 and the API 7. | [Fixed later](version-4-acceptance.md#fixes). It needed about 70 MB (estimated), and so a compact form for a chain whose only detail is the root of its records. |
 
 ## Simulator
 

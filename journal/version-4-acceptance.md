@@ -1,0 +1,59 @@
+# Checking version 4 against the bugs of earlier releases
+
+All figures are measured, on a machine of 32 cores at a load average of 30 to 60.
+
+## Simulator
+
+Version 4 is now its default. Seeds 42,000,000 to 42,002,999 pass at 74463205, and 43,000,000 to 43,002,999 at 627a6c01.
+The second range certified 362,948 batches, with 635 mass wipes and 1,385 committee changes.
+
+## Scripts
+
+171 scripts reproduce the 162 bugs of f5c4ce1 on real processes. All ran once against a cgo build of 64ad2619 or of a commit up to af50c87f. [An earlier run](version-4-default.md#scripts-of-fixed-bugs) made most of the ports.
+
+| Result | Scripts |
+|---|---|
+| Pass on version 4, as they are or ported | 160 |
+| Pass after a fix of the product, below | 3 |
+| Test a mechanism that only version 3 has, and pass there: a channel's sequence gap (W33), a wrong manifest page (M11), and a queued save for each of 16,384 chains (L3, H5) | 4 |
+| No longer apply | 4 |
+
+W6 and W7 need a node that forwards a submission to another validator, which none does. W28 needs a client of 444d282 beside this release, which is unsupported.
+H18 needs a restart that gives up the disk reserve.
+
+| Port | Change | Why it is as strict |
+|---|---|---|
+| Seven that change an owner key | The key has its prefix. | Only the spelling differs. |
+| Eleven with a mock peer | Version 4's batches and snapshot requests, and moved packages | The faults and the checks are the same. X17 also requires that its requests are answered. |
+| W1 | The forwarder is another node of the same validator. | That is the only forwarding left. |
+| W20 | The first read may be refused, and is then repeated. | The read after the restart is compared as before. |
+| W32 | The proxy omits the chain from the summaries, which the audit now lists. | The same omission. It and the control are reported. |
+| W34 | The defect is compiled into the function that has replaced the old one. | Voters skip every owner signature, as before. |
+| H2 | A payment of the set-up may wait for the congested merchant. | The check of the healthy chains is the same. |
+| H32 | `archive init-store` precedes the added store. | Only the set-up differs. |
+| M18 | The set-up waits 20 s before it polls for the pruned batch. | The final check is the same. A node that is polled keeps answering from memory after it has pruned that batch. |
+| L18 | The partition that has the statement need not confirm a payment before the others resume. | **It is weaker in that step**, because the cut check now forbids it. The final payment is required as before. |
+
+## Fixes
+
+| Script | Cause | Fix | Before | After |
+|---|---|---|---|---|
+| M26: a restore of 100,000 chains with records within 128 MiB | Each chain had 410 bytes of details, and a second copy of its root in a map of the saver. | A chain with only records keeps 56 bytes, by slot. | Peak of 153 to 156 MiB | 132 to 133 |
+| | | The saver and the loader drop their copy. | | 113 to 123 (six restores) |
+| H23: admission after a payroll in each of 16 partitions, within 128 MiB | Reused buffers kept the size of the largest batch: about 20 MB in each partition. | The execution is freed 5 s after the last large batch, and an empty queue keeps 64 KiB. | About 360 MB live; refused after one payroll | 112 MB live |
+| | | The credit index shrinks, and each partition caches a quarter as many timestamps. | | All 16 admitted, at 107 to 116 MiB (two runs) |
+| M27: a cgo build within 256 MiB | The C allocator kept up to 2.2 times the block cache, where 1.5 was budgeted. | The budget is 2. | 261, 232 and 222 MiB | 222 (one run) |
+
+The node of M26 still collects garbage almost continuously, because its 74 MB of live heap exceed the runtime's share of that limit.
+
+## Other checks
+
+| Check | Result |
+|---|---|
+| `cairn demo`, and F1, F2 and F3 on both engines | Pass |
+| 300 merchants with 4,000 undelivered payments each | Every validator rebuilt 1,200,000 messages, which then arrived in 1.6 s. |
+| A build that drops one message of each rebuilt record, on every validator in turn | Each reports the gap and fetches the message, and the payment arrives. This is now a process test. |
+| Data of the three releases, with undelivered payments and a history store (`test/upgrade`) | Passes |
+
+Of the known issues of delivery and storage, only one can lose a message: a quorum with both a refused chain and a gap from a bug. It stays open, because a node knows only the hash
+of a refused chain's record, and so cannot tell which messages that explains. The others end with a leader's term, a backlog or a repair.
