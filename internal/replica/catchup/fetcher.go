@@ -183,12 +183,13 @@ func (f *Fetcher) chooseSource(isLastBatch bool, now time.Time) protocol.PublicK
 		return protocol.PublicKey{}
 	}
 	candidates := avoidPeers(f.untried, func(key protocol.PublicKey) bool { return f.config.Flow.IsLastResort(key, now) })
+	usesHint := isLastBatch && slices.Contains(candidates, f.hint)
 	// A joiner may lack the batches, and must verify their votes before it serves them.
 	candidates = avoidPeers(candidates, func(key protocol.PublicKey) bool { return f.config.Flow.Joiners.ContainsPeer(key, now) })
 	source := candidates[f.config.Rand.IntN(len(candidates))]
 	unmeasured, mayExplore := f.selectUnmeasured(candidates), isNewPass && !now.Before(f.explorationTime)
 	switch {
-	case isLastBatch && slices.Contains(candidates, f.hint):
+	case usesHint:
 		source = f.hint
 	case f.config.Flow.IsDistant() && mayExplore && len(unmeasured) > 0 && 2*len(f.selectUnmeasured(f.untried)) >= len(f.untried):
 		source = unmeasured[f.config.Rand.IntN(len(unmeasured))]

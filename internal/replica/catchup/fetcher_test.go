@@ -55,6 +55,14 @@ func TestJoinersAreAskedLast(t *testing.T) {
 	}
 }
 
+func TestJoinerWithTheLatestCertificateIsAskedFirstForItsBatch(t *testing.T) {
+	f := newFetcherFixture(t)
+	f.config.Flow.Joiners.RecordNotice(protocol.PublicKey{2}, f.now)
+	f.SetHint(protocol.PublicKey{2})
+	f.StartRequest(1, true, f.now)
+	require.Equal(t, protocol.PublicKey{2}, f.Source())
+}
+
 func TestOnePeerCannotClaimThatABatchIsPruned(t *testing.T) {
 	f := newFetcherFixture(t)
 	claimAsFirstPeer := func(source byte) *Response { return &Response{From: 1, Pruned: source == 1} }
