@@ -58,6 +58,7 @@ I did not try a longer fixed delay, which would slow every read, nor a larger ba
 
 With the audit, and for 6 s, ten unverified reads per payment were valid at 30,000 payments/s twice, at 89 and 90 us, which is under 7 us per read. In a third run the hypervisor withheld the CPUs for 350 s, and only 219,000 reads/s were held.
 A verified read costs the four nodes 7 to 9 us in all. The limit of 80% had not been measured at this rate without the window, so its own gain is unknown.
+At c0f75e83, with the audit and `--min-rate 30000`, three further runs with verified reads were valid, at 9 to 10 us per read.
 
 ## Wrong guesses
 

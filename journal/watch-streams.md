@@ -84,6 +84,9 @@ Measured on an idle machine of 32 cores, with the command of [the reads](pipelin
 
 The streams now add 17 us per payment instead of 24. The median of the medians rises by 1% with them, and by 7% with both kinds. The price is their lag, which was about 6 ms.
 
+A second series, at c0f75e83, had medians of 19.9, 16.3 and 15.5 ms without streams. With 10,000 streams they were 22.3, 16.8 and 16.1, which is 12, 3 and 4% more, at 20 us per payment.
+With `--watched-chains 100000` they were 17.3, 15.4 and 14.8, at 10 us and a lag of 8 ms.
+
 On a machine with a load average of 45, `idle-watch-streams` failed once in three runs, with medians of 12 and 43 ms. In the next run, the median without streams was itself 44 ms.
 On an idle machine it passed three times, with 5 or 6 ms without streams and 6 ms with them. The other two scripts passed three times on the busy one.
 
