@@ -79,6 +79,7 @@ At 100,000/s the network kept up, with a p99 of 3.3 s.
   Hence `cairn_failed_rebuilds_total`, and tests in which no node serves batches.
 - The simulator's Byzantine leaders sent 2 drafts in 40 seeds, because they lose their term with its first batch, which has none. They now draft that one too: 76 in 60 seeds.
 - A header that arrived after its batch had been fetched crashed the voter. A review found it, and no simulator seed had.
+- A draft could take one operation 8,192 times. With a payroll of 330 KB that kept a voter busy for 0.7 s (measured in that review). Each now counts once.
 - I expected equal CPU time, since a voter no longer decodes and hashes a received body. A build chooses each block before it executes that, and sorts and encodes.
 
 ## The other steps of a payment

@@ -20,4 +20,9 @@ So a successor of up to 1.5 times *that* duration stayed for the rest of the slo
 ## Result
 
 **Measured** in `term_history_test.go`: after batches of 50 ms and a predecessor of 200 ms, a leader of 150 ms hands over after 6 batches, and stayed before.
-After an idle period, a leader of 110 ms hands over after 8 batches instead of 12. A slowdown of every leader causes at most three handovers, where it caused one.
+After an idle period, a leader of 110 ms hands over after 11 batches instead of 12. A slowdown of every leader at a constant load causes at most three handovers, where it caused one.
+
+The first version compared with any of the three terms. A review noted that a term of empty batches, from an idle partition or a faulty leader, then cost up to three handovers, each with a batch
+without a draft. Only terms with at least half of the current throughput now count, unless there is none.
+
+On 40 VMs at 80,000/s, with the first version, slow leaders kept their terms for 1 to 5 s (**measured**, one run). Almost half of the leaders were slow there, and a cycle needs 27 of 40, so no choice avoids them all.

@@ -216,6 +216,7 @@ func (d *draftSet) sendPart(message *draftMessage) {
 	}
 }
 
+// computeDraftDigest covers no epoch or generation. After a recovery has reused a height, a replayed part costs one request for the body.
 func (d *draftSet) computeDraftDigest(payload []byte) protocol.Hash {
 	return protocol.ComputeDraftDigest(d.network.ID, d.config.Partition, payload[:len(payload)-len(protocol.Signature{})])
 }

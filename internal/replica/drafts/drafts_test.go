@@ -113,8 +113,8 @@ func TestDamagedDraftGivesAnErrorOrBoundedInput(t *testing.T) {
 	require.Positive(t, errorCount)
 }
 
-func TestRunsCannotMultiplyOperationsBeyondTheLimit(t *testing.T) {
-	const operationCount, runCount = 100, MaxOperations/100 + 1
+func TestRunsCannotRepeatAnOperation(t *testing.T) {
+	const operationCount, runCount = 100, 2
 	content := codec.AppendCount(appendRequests(nil, newRequests(operationCount)), runCount)
 	for range runCount {
 		content = codec.AppendCount(codec.AppendCount(content, 0), operationCount)

@@ -152,12 +152,16 @@ func (d *Draft) BuildBatch(drafter engine.Drafter) error {
 	numbered := slices.Concat(lists...)
 	last := d.parts[len(d.parts)-1].reader
 	operations := make([]engine.Request, 0, min(len(numbered), MaxOperations))
+	// A repeated operation would multiply the work that the size of a draft allows.
+	isTaken := func(request engine.Request) bool { return request.Operation == nil }
 	for range last.ReadCount(MaxOperations) {
 		first, count := last.ReadUvarint(), last.ReadUvarint()
-		if total := uint64(len(numbered)); first > total || count > min(total-first, uint64(MaxOperations-len(operations))) {
-			return fmt.Errorf("draft takes %d operations from number %d, but has %d", count, first, total)
+		total := uint64(len(numbered))
+		if first > total || count > min(total-first, uint64(MaxOperations-len(operations))) || slices.ContainsFunc(numbered[first:][:count], isTaken) {
+			return fmt.Errorf("draft takes %d operations from number %d of %d, expected each at most once", count, first, total)
 		}
 		operations = append(operations, numbered[first:][:count]...)
+		clear(numbered[first:][:count])
 	}
 	input := last.ReadBytes(consensus.MaxDraftBytes)
 	d.Evidence = last.ReadBytes(consensus.MaxDraftBytes)

@@ -155,7 +155,7 @@ func (p *Policy) RecordBatch(now time.Time, batch AppliedBatch) (totalDuration t
 	if p.wasFull || batch.Lag > timeout/2 {
 		p.progressTime = now
 	}
-	p.terms.recordBatch(totalDuration)
+	p.terms.recordBatch(cost, totalDuration)
 	if !batch.IsOwnProposal {
 		p.speed.recordOtherBatch(cost, totalDuration, p.GetTargetDuration())
 		return totalDuration, false

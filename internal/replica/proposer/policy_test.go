@@ -89,7 +89,7 @@ func TestLeaderWithSlowBatchesAfterAnIdlePeriodHandsOverForAComparison(t *testin
 		expectedBatchCount int
 	}{
 		"fast":        {50 * time.Millisecond, true, maxBatchCount},
-		"slow":        {110 * time.Millisecond, true, handoverBatches + 6},
+		"slow":        {110 * time.Millisecond, true, handoverBatches + 9},
 		"bare quorum": {110 * time.Millisecond, false, maxBatchCount},
 	} {
 		policy, now := NewPolicy(Config{RoundTimeout: 500 * time.Millisecond, CensorshipTimeout: 3 * time.Second}), time.UnixMilli(1)

@@ -16,10 +16,12 @@ const batchesPerTerm = 100
 type termDriver struct {
 	policy *Policy
 	now    time.Time
+	// isIdle makes the batches empty.
+	isIdle bool
 }
 
 func newTermDriver() *termDriver {
-	return &termDriver{NewPolicy(Config{RoundTimeout: 500 * time.Millisecond, CensorshipTimeout: 3 * time.Second}), time.UnixMilli(1)}
+	return &termDriver{policy: NewPolicy(Config{RoundTimeout: 500 * time.Millisecond, CensorshipTimeout: 3 * time.Second}), now: time.UnixMilli(1)}
 }
 
 // runTerm returns the number of batches, at most maxCount, after which the node would hand over.
@@ -29,9 +31,11 @@ func (d *termDriver) runTerm(isOwn bool, maxCount int, duration time.Duration) (
 		certificate := &protocol.Certificate{Header: protocol.Header{Timestamp: protocol.NewTimestamp(d.now)}}
 		d.policy.RecordProposal(d.now)
 		d.now = d.now.Add(duration)
-		_, isSlow = d.policy.RecordBatch(d.now, AppliedBatch{
-			Certificate: certificate, Counts: engine.BodyCounts{Operations: int(duration / (80 * time.Microsecond))}, IsOwnProposal: isOwn, HasSpareVoters: true,
-		})
+		var counts engine.BodyCounts
+		if !d.isIdle {
+			counts.Operations = int(duration / (80 * time.Microsecond))
+		}
+		_, isSlow = d.policy.RecordBatch(d.now, AppliedBatch{Certificate: certificate, Counts: counts, IsOwnProposal: isOwn, HasSpareVoters: true})
 	}
 	return batchCount
 }
@@ -42,6 +46,17 @@ func TestLeaderThatHasResignedDoesNotExcuseASlowSuccessor(t *testing.T) {
 	d.runTerm(false, 6, 200*time.Millisecond)
 
 	require.Equal(t, handoverBatches+4, d.runTerm(true, batchesPerTerm, 150*time.Millisecond))
+}
+
+// The empty term is that of an idle partition, or of a faulty leader.
+func TestTermOfEmptyBatchesCausesNoSeriesOfHandovers(t *testing.T) {
+	d := newTermDriver()
+	d.isIdle = true
+	d.runTerm(false, batchesPerTerm, 10*time.Millisecond)
+	d.isIdle = false
+	require.Less(t, d.runTerm(true, batchesPerTerm, 120*time.Millisecond), batchesPerTerm)
+
+	require.Equal(t, batchesPerTerm, d.runTerm(true, batchesPerTerm, 120*time.Millisecond))
 }
 
 func TestSlowdownOfEveryLeaderCausesFewHandovers(t *testing.T) {
