@@ -34,6 +34,7 @@ The list comes from the project's brief and from the manual at 74463205. Its aut
 | A hold ends exactly once. Nothing else spends its money, and a capture pays at most its legs. | guarantees | Record `execution`, with up to three resolutions at one instant. Record `refusals`: `HOLD_NOT_OPEN` only after its end. |
 | One operation is applied for each idempotency key and lifetime. Later ones name it, and a declined one leaves the key free. | guarantees | Record `execution`, `results`, with lifetimes from 1 ms to 1 h |
 | `GetBalances`, `GetChain`, `GetChains`, `ListChains` and `GetRecord` show the state at their position, with holds and recoveries at its time. | api | Record `reads` |
+| No node denies a chain, record, block or payment that its validator has shown. | guarantees | Record `denials` |
 | No answer is below `min_batch_height` or from another validator. A stale one needs `allow_stale`, and is marked. | api | Record `reads` |
 | `WatchChain`, `WatchChains` and `StreamBatches` skip nothing, and a token resumes them on any node. | api | Record `watches`, `certificates`. Each stream changes its node every 0 to 6 s. |
 | `GetPayment`, credit queries, `GetBlock`, statements and searches by reference agree with the blocks. | api, statements | Record `lookups` |
@@ -59,3 +60,53 @@ The checker of version 3 was one script of 2,800 lines that needed four packages
 ten files that need only `cryptography`. Its TCP proxies were not ported: links are cut, and never slow.
 
 ## Runs
+
+All figures are measured, on one busy machine of 32 cores with the data in memory. A full run injects each fault once, takes 90 to 190 s, and records 19,000 to 53,000 submissions and 13,000 to 28,000 reads.
+*Small* has 4 validators, *sharded* 4 of two nodes, and *seven* 7 with two faults at once. Each has two archives.
+
+| Commit | Seeds | Networks and options | Result |
+|---|---|---|---|
+| 74463205 | 1 (twice), 101 to 103 | The checker's first runs | Failed by its own errors: absent JSON fields, the legs of a repeated payment, the admin chain in a listing, and a controller key without its proof |
+| 74463205 | 104 to 109 | Each topology, with and without the upgrade | Passed |
+| 74463205 | 201 to 220 | The upgrade during each of 20 faults | Passed |
+| 124f452b | 110, 112 | Sharded and seven, 46 faults each | Failed, because version 4's `previous_hash` had just become 8 bytes. The same records pass with the documented rule. |
+| 124f452b | 111, 113 | 2.5 times the rate; sharded with the upgrade | Passed |
+| ce5764ca | 120, 122 to 125 | Pruning, with slow restores, 160 MiB of memory, batches of 5 ms or the default checkpoint interval | Passed |
+| ce5764ca | 121 | Sharded with the upgrade and slow restores | **Violation of P3**, below |
+| ce5764ca | 1 to 3 | Only the new fault `stop_after_rejoin` | The same violation, each time |
+| 7d8c8527 | 130, 132 | Two history stores with a cache of 1 MB; ten validators | The same violation, and no other |
+| 7d8c8527 | 131, 133 | Sharded: 20 pauses, cuts and slow disks; 42 mass wipes, restarts and changes of nodes | Passed |
+| c0f75e83 | 140 to 145 | Each topology, after the fix; two with the upgrade | Passed |
+
+### The violation
+
+A `StreamBatches` call that arrives during a restore gets verified batches from other validators, and did so for its whole life. The node checked for a stop only at the start.
+So it kept sending a chain's blocks after it had become ready and a failed write had stopped that chain. The blocks were correct. It took a stream that spanned two consecutive faults on one
+validator, once in 36 runs. `stop_after_rejoin` makes it certain, and is in the ordinary test. Commit 915751aa checks each relayed batch.
+
+### Can it fail?
+
+`--falsify` alters the record in 32 ways, and requires that the responsible check rejects each. `make mutations MUTATIONS=record_of` compiles nine bugs into the product, and the short test detects each.
+Other deliberate bugs were tried once:
+
+| Bug | Result |
+|---|---|
+| No hash check of a snapshot piece; reads are served during the replay | Detected only as a node that never becomes ready |
+| No signing fence for reads | Not detected, also in an isolated, rolled-back validator. The replica's stage refuses the same reads. |
+| A rebuild drops one message of each record | Not detected. The node reports the gap and fetches the message from a peer, so clients lose nothing. |
+| A voter lets an arrival pass a parked message | Not detected: no correct leader proposes that. |
+
+A review found that the checker ignored false denials, such as `UNKNOWN_CHAIN` after a bad restore, and passed without evidence. Record `denials` now covers the former, from seed 150 on.
+The short test waits until the record has a candidate for every falsification.
+
+## The three failures
+
+Forty VMs of 4 cores, 250,000 chains in 6 partitions, 2 GB of records, commit 64ad2619, and one run each. The scripts ran on one further machine, used the commands and the supervisors' control port, and ended with an audit from state, which passed.
+
+| Failure | Method | Result |
+|---|---|---|
+| F1 | With delivery held, one chain sends 4,000 payments to 900 chains in 40 blocks, and is checkpointed. Then 26 validators are wiped, and then the other 14. | Ready after 12.4 and 10.0 s. Each had rebuilt 4,000 messages, and none had the sending batches. After the release, without other traffic, each payment was credited once and in order. |
+| F2 | At 30,000 payments/s, a file fills one validator's disk for 20 s. The node is restarted 10 s later. | It stopped all its chains, refused 200 of 200 reads, and was ready 5.8 s after the restart. All 2.7 million payments were credited, and every balance matched them. The p99 was 301 ms. |
+| Power loss | At 30,000 payments/s, every validator's machine loses its power and its unsynced writes. | All were ready 4.2 s after the last start. All 2.1 million payments were credited, 858,616 of them confirmed before the loss, and every balance matched them. The slowest took 15.9 s. |
+
+F3 is `bench rejoin --joiners 30`, whose figures are in [Performance](../docs/performance.md).

@@ -20,7 +20,7 @@ import tempfile
 from pathlib import Path
 
 from checks import CHECKS
-from falsify import find_undetected_falsifications
+from falsify import find_undetected_falsifications, has_all_candidates
 from faults import NETWORK_FAULTS, VALIDATOR_FAULTS, Faults
 from model import Ledger
 from readers import Readers
@@ -105,6 +105,8 @@ def create_record(arguments, output_directory):
             session.wait_until("the first results", lambda: len(workload.confirmed) >= MIN_CONFIRMED_OPERATIONS)
             run_faults(session, Faults(session, workload, readers), arguments)
             if not session.record["failures"]:
+                if arguments.falsify:
+                    session.wait_until("an answer of each kind", lambda: has_all_candidates(session.record))
                 finish_run(session, workload)
         except ProgressError as error:
             session.record["failures"].append(str(error))
@@ -147,7 +149,11 @@ def parse_arguments():
     parser.add_argument("--faults", type=parse_faults, help="the faults in order, separated by commas (default: all, in a random order)")
     parser.add_argument("--rounds", type=int, help="the number of faults (default: each once)")
     parser.add_argument("--rate", type=float, default=120, help="groups of racing operations per second")
-    parser.add_argument("--falsify", action="store_true", help="also require that the checks reject altered copies of the record")
+    parser.add_argument(
+        "--falsify",
+        action="store_true",
+        help="also require that the checks reject altered copies of the record, which needs a fault that stops a chain",
+    )
     parser.add_argument("network_flags", nargs="*", help='after "--", further flags of "cairn localnet up"')
     return parser.parse_args()
 

@@ -15,6 +15,7 @@ from session import CHAIN_COUNT, GENESIS_BALANCE
 MAX_CURRENT_AGE_MS = 9000
 # A leader can raise a batch's timestamp a little above its clock.
 TIMESTAMP_TOLERANCE_MS = 100
+BALANCE_FIELDS = ("balance", "held", "status", "height", "batchHeight")
 
 
 def get_reason(result):
@@ -122,11 +123,15 @@ def check_results(record, ledger, counts):
             yield f"{error}: {attempt}"
 
 
+def count_batches_until(record, partition, timestamp_ms):
+    return bisect.bisect_right(record["batches"][partition], timestamp_ms, key=lambda batch: batch["timestampMs"])
+
+
 def list_owners(record, ledger, chain, call):
     """Return the owners of chain from the last batch that a client had before call until its end."""
     batches, end_ms = record["batches"][ledger.get_partition(chain)], call["end_ms"] + TIMESTAMP_TOLERANCE_MS
     first = bisect.bisect_left(batches, call["start_ms"], key=lambda batch: batch["source"]["end_ms"])
-    last = bisect.bisect_right(batches, end_ms, key=lambda batch: batch["timestampMs"])
+    last = count_batches_until(record, ledger.get_partition(chain), end_ms)
     start_ms = batches[first - 1]["timestampMs"] if first else 0
     return {
         ledger.get_state(chain, height).advance_time(time_ms).owner for height in range(first, last + 1) for time_ms in (start_ms, end_ms)
@@ -239,7 +244,9 @@ def find_state_errors(record, ledger, call, counts):
         next_version = batches[min(batch["height"], len(batches) - 1)]["version"]
         if state.version == next_version:
             expected["stateHash"] = state.state_hash
-        if differences := {name: value for name, value in expected.items() if actual.get(name, value) != value}:
+        if call["method"] == "GetBalances":
+            expected = {name: value for name, value in expected.items() if name in BALANCE_FIELDS}
+        if differences := {name: value for name, value in expected.items() if actual.get(name) != value}:
             yield f"chain {chain} differs from {differences}"
     if call["method"] == "ListChains":
         listed_chains = dict(list_read_chains(call))
@@ -302,22 +309,60 @@ def list_acknowledgements(record, ledger):
         yield batch["source"], batch["partition"], batch["height"], [block["chain"] for block in batch["blocks"]]
 
 
+class Acknowledgements:
+    """The batches that each validator has shown on any of its nodes, by partition and time."""
+
+    def __init__(self, record, ledger):
+        self.events, self.maxima = collections.defaultdict(list), {}
+        for source, partition, height, _ in list_acknowledgements(record, ledger):
+            if not source["is_archive"]:
+                self.events[source["key"], partition].append((source["end_ms"], height, source))
+        for key, events in self.events.items():
+            events.sort(key=lambda event: event[0])
+            self.maxima[key] = list(itertools.accumulate(events, lambda best, event: event if event[1] > best[1] else best))
+
+    def find_highest(self, call, partition):
+        """Return the highest batch height that the validator of call had shown before it, and the source of that answer."""
+        key = call["key"], partition
+        earlier_count = bisect.bisect_left(self.events[key], call["start_ms"], key=lambda event: event[0])
+        return self.maxima[key][earlier_count - 1][1:] if earlier_count else (0, None)
+
+
 def check_monotonic_reads(record, ledger, counts):
     """No node of a validator shows a position below a batch that any of its nodes had shown before the request."""
-    events, maxima = collections.defaultdict(list), {}
-    for source, partition, height, _ in list_acknowledgements(record, ledger):
-        events[source["key"], partition].append((source["end_ms"], height, source))
-    for key, items in events.items():
-        items.sort(key=lambda item: item[0])
-        maxima[key] = list(itertools.accumulate(items, lambda best, item: max(best, item, key=lambda candidate: candidate[1])))
+    acknowledgements = Acknowledgements(record, ledger)
     for call in record["calls"]:
-        if not call["is_archive"] and "position" in call.get("response", ()):
+        if "position" in call.get("response", ()):
             position = call["response"]["position"]
-            key = call["key"], position["partition"]
-            earlier_count = bisect.bisect_left(events[key], call["start_ms"], key=lambda item: item[0])
-            counts["reads"] += 1
-            if earlier_count and (highest := maxima[key][earlier_count - 1])[1] > position["batchHeight"]:
-                yield f"{call['validator']} shows {position} at {call['start_ms']} after batch {highest[1]} in {highest[2]}"
+            height, source = acknowledgements.find_highest(call, position["partition"])
+            counts["reads"] += bool(source)
+            if height > position["batchHeight"]:
+                yield f"{call['validator']} shows {position} at {call['start_ms']} after batch {height} in {source}"
+
+
+def check_denials(record, ledger, counts):
+    """No node denies a chain, record, block or payment of genesis or of a batch that its validator had shown before the request."""
+    acknowledgements = Acknowledgements(record, ledger)
+    for call in list_calls(record, "GetChain", "GetChains", "GetRecord", "GetBlock", "GetPayment", "StreamStatement"):
+        request, reason = call["request"], get_reason(call)
+        if reason not in ("UNKNOWN_CHAIN", "NOT_FOUND"):
+            continue
+        counts[f"{call['method']} {reason}"] += 1
+        chains = request.get("chains") or [request.get("chain", request.get("sender"))]
+        partition = ledger.get_partition(chains[0])
+        first = max(acknowledgements.find_highest(call, partition)[0], request.get("options", {}).get("minBatchHeight", 0))
+        if reason == "UNKNOWN_CHAIN":
+            exists = all(ledger.get_state(chain, first).owner for chain in chains)
+        elif call["method"] == "GetRecord":
+            last = count_batches_until(record, partition, call["end_ms"] + TIMESTAMP_TOLERANCE_MS)
+            exists = all(ledger.get_state(chains[0], height).records.get(request["key"]) for height in range(first, max(first, last) + 1))
+        elif call["method"] == "GetPayment":
+            execution = ledger.executions.get((chains[0], request["id"]))
+            exists = execution and execution.batch_height <= first
+        else:
+            exists = request.get("batchHeight", 0) <= first
+        if exists:
+            yield f"a denial after batch {first}: {call}"
 
 
 def check_fail_stop(record, ledger, counts):
@@ -445,6 +490,7 @@ CHECKS = (
     check_refusals,
     check_reads,
     check_monotonic_reads,
+    check_denials,
     check_fail_stop,
     check_watches,
     check_lookups,

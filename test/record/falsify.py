@@ -7,6 +7,7 @@ import itertools
 import checks
 from formats import get_kind
 from model import Ledger
+from session import CHAIN_COUNT
 
 Falsification = collections.namedtuple("Falsification", "name check candidates create_changes")
 
@@ -26,6 +27,24 @@ def list_falsifications(record):
 
     def select_responses(method):
         return (call["response"] for call in calls if call["method"] == method)
+
+    def select_old_calls(method):
+        """Return calls about chains of genesis to a validator that had confirmed any payment that they name."""
+        confirmation_times_ms = {
+            (attempt["key"], record["operations"][attempt["signature"]]["operation"]["id"]): attempt["end_ms"]
+            for attempt in list(record["attempts"])
+            if attempt["result"].get("batchHeight")
+        }
+        return (
+            call
+            for call in calls
+            if call["method"] == method
+            and call["request"].get("chain", 0) < CHAIN_COUNT
+            and (
+                method != "GetPayment"
+                or confirmation_times_ms.get((call["key"], call["request"]["id"]), call["start_ms"]) < call["start_ms"]
+            )
+        )
 
     def select_signers(kind):
         return (record["operations"][item["operation"]["signature"]] for item in executed if get_kind(item["operation"]) == kind)
@@ -100,6 +119,32 @@ def list_falsifications(record):
                 (call["response"]["position"] for call in reads),
                 lambda _: {"batchHeight": 1},
             ),
+            *(
+                (
+                    f"a denial by {method}",
+                    checks.check_denials,
+                    select_old_calls(method),
+                    lambda _, reason=reason: {"error": {"reason": reason}},
+                )
+                for method, reason in (("GetChain", "UNKNOWN_CHAIN"), ("GetRecord", "UNKNOWN_CHAIN"), ("GetPayment", "NOT_FOUND"))
+            ),
+            (
+                "another block",
+                checks.check_lookups,
+                (response["block"] for response in select_responses("GetBlock")),
+                lambda _: {"hash": "00"},
+            ),
+            (
+                "a credit that is refunded",
+                checks.check_lookups,
+                (
+                    item
+                    for response in select_responses("WaitCredits")
+                    for item in response["results"]
+                    if item["status"] == "STATUS_CREDITED"
+                ),
+                lambda _: {"status": "STATUS_REFUNDED"},
+            ),
             ("answers during a stop", checks.check_fail_stop, record["outages"], lambda _: {"start_ms": 0}),
             (
                 "a watch that omits a block",
@@ -132,11 +177,17 @@ def apply_changes(item, changes):
     item.update(original)
 
 
+def has_all_candidates(record):
+    return all(next(iter(falsification.candidates), None) for falsification in list_falsifications(record))
+
+
 def find_undetected_falsifications(record, ledger, counts):
     for name, check, candidates, create_changes in list_falsifications(record):
         item = next(iter(candidates), None)
-        counts["without a candidate" if item is None else "applied"] += 1
-        if item is not None:
+        if item is None:
+            yield f"the record has nothing to alter into {name}"
+        else:
+            counts["applied"] += 1
             with apply_changes(item, create_changes(item)):
                 altered_ledger = Ledger(record) if check in (checks.check_execution, checks.check_delivery) else ledger
                 is_detected = any(check(record, altered_ledger, collections.Counter()))

@@ -189,6 +189,7 @@ class Faults:
 
     def stop_after_rejoin(self, generator, index):
         """A stream that starts during a restore gets its batches from other validators, and must still end at a stop."""
+        stop = generator.choice((self.stop_chain, self.stop_chain, self.fill_disk))
         self.apply_fault("partition", [index])
         self.apply_fault("wipe", [index])
         nodes = self.session.list_validator_nodes(index)
@@ -199,7 +200,7 @@ class Faults:
         self.probe_validator(generator, index, 0.5)
         self.apply_fault("heal", [index])
         self.session.wait_until_ready(nodes)
-        generator.choice((self.stop_chain, self.stop_chain, self.fill_disk))(generator, index)
+        stop(generator, index)
 
     def inject_file_system_faults(self, generator, index, settings):
         for node_settings, seconds in ({"file_system": settings}, generator.choice((2, 6))), ({}, 0.5):

@@ -19,10 +19,13 @@ func TestRecordedAnswersKeepThePromises(t *testing.T) {
 		require.Empty(t, os.Getenv("CI"), "CI is set, so the Python package cryptography is required")
 		t.Skipf("this test needs the Python package cryptography: %v", err)
 	}
+	// The go command reuses a result unless a file or directory that this process has read has changed.
+	_, err := os.ReadDir(".")
+	require.NoError(t, err)
 	executable, err := os.Executable()
 	require.NoError(t, err)
 	checker := exec.CommandContext(t.Context(), python, "-B", "check_promises.py", "--binary", executable,
-		"--seed", "1", "--topology", "sharded", "--faults", "roll_back_in_isolation,stop_chain,wipe_all_in_turn", "--falsify")
+		"--seed", "1", "--topology", "sharded", "--faults", "roll_back_in_isolation,stop_after_rejoin,wipe_all_in_turn", "--falsify")
 	checker.Cancel = func() error { return checker.Process.Signal(syscall.SIGTERM) } // The checker then stops its nodes.
 
 	output, err := checker.CombinedOutput()
