@@ -12,6 +12,10 @@ import (
 // coefficientBytes makes an invalid group pass with a probability of 2^-128.
 const coefficientBytes = 16
 
+// The library uses Pippenger's method from pippengerTerms terms on, and Straus's below. Half of the scalars here are short, and Straus's
+// tables miss the cache, so an equation with minPaddedTerms is already faster with zero terms added. See journal/payment-cost.md.
+const minPaddedTerms, pippengerTerms = 130, 190
+
 var groupEquations = sync.Pool{New: func() any { return &groupEquation{keyTerms: map[PublicKey]int{}} }}
 
 // groupEquation holds the terms of the cofactored batch equation of ZIP-215,
@@ -34,7 +38,7 @@ type groupEquation struct {
 func verifyGroup(checks []SignatureCheck, keys *keyCache) bool {
 	equation := groupEquations.Get().(*groupEquation)
 	defer groupEquations.Put(equation)
-	equation.reserveTerms(1 + 2*len(checks))
+	equation.reserveTerms(max(1+2*len(checks), pippengerTerms))
 	clear(equation.keyTerms)
 	equation.keys = equation.keys[:0]
 	points, scalars := equation.points, equation.scalars
@@ -71,8 +75,14 @@ func verifyGroup(checks []SignatureCheck, keys *keyCache) bool {
 		scalars[keyTerm].Add(scalars[keyTerm], challenge.Mul(&challenge, scalars[commitmentTerm]))
 		responseSum.Add(responseSum, response.Mul(&response, scalars[commitmentTerm]))
 	}
-	return keys.decompressKeys(points[1+len(checks):termCount], equation.keys) &&
-		curve.NewEdwardsPoint().MultiscalarMulVartime(scalars[:termCount], points[:termCount]).IsSmallOrder()
+	if !keys.decompressKeys(points[1+len(checks):termCount], equation.keys) {
+		return false
+	}
+	for ; termCount >= minPaddedTerms && termCount < pippengerTerms; termCount++ {
+		scalars[termCount].Zero()
+		points[termCount].Identity()
+	}
+	return curve.NewEdwardsPoint().MultiscalarMulVartime(scalars[:termCount], points[:termCount]).IsSmallOrder()
 }
 
 func (e *groupEquation) reserveTerms(termCount int) {

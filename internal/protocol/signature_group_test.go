@@ -46,6 +46,16 @@ func TestGroupFailsWithAnyAlteredBitWhileTheCacheEvicts(t *testing.T) {
 	require.Equal(t, capacity, keys.indexes.Len())
 }
 
+func TestPaddedGroupPassesUnlessABitIsAltered(t *testing.T) {
+	random, signed := rand.New(rand.NewPCG(5, 0)), signGroup(pippengerTerms)
+	for count := pippengerTerms/2 + 1; count >= minPaddedTerms/2-1; count-- { // Each group finds the terms of a larger one in its memory.
+		group := slices.Clone(signed[:count])
+		require.True(t, verifyGroup(group, new(keyCache)), "%d signatures", count)
+		flipRandomBit(random, &group[count-1])
+		require.False(t, verifyGroup(group, new(keyCache)), "%d signatures", count)
+	}
+}
+
 func TestKeyWithTheCachedPrefixOfAnotherIsDecompressedItself(t *testing.T) {
 	keys, original := new(keyCache), signGroup(1)[0].Key
 	keys.setBudget(1 << 20)
