@@ -51,6 +51,9 @@ func (a *adversary) rewriteAsDraft(message envelope, alterProposal func(*streamP
 	if altered == nil || altered.input == nil || altered.input.EpochChange != nil || altered.round > 0 || !a.shouldSendDraft(altered.header.Height) {
 		return payload
 	}
+	if altered.input.Limits.InboxMessages < 0 {
+		return payload // Voters would not rebuild the valid batch of parkMessages from a draft.
+	}
 	s.counters[eventForgedDraft]++
 	sendPart := func(height protocol.BatchHeight, index int, content []byte, isLast bool) bool {
 		encoded := append(codec.AppendUvarint([]byte{wireVersion, wireDraft}, height), byte(index))

@@ -64,7 +64,7 @@ func (c *checker) measureTraffic(headerHash protocol.Hash) traffic {
 	for index := range batch.Acks {
 		c.simulation.counters[eventCongested] += len(batch.Acks[index].Congestion.Recipients)
 	}
-	c.simulation.counters["parked message"] += len(batch.Parked)
+	c.simulation.counters[eventCertifiedParking] += len(batch.Parked)
 	c.traffic[headerHash] = total
 	return total
 }

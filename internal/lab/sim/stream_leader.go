@@ -16,6 +16,7 @@ import (
 const (
 	eventForgedStreamBatch = "Byzantine batch with a forged input or field"
 	eventParkedMessages    = "Byzantine batch that leaves messages parked"
+	eventCertifiedParking  = "parked message"
 )
 
 // streamProposal is a proposal of protocol version 4 that a Byzantine leader builds again.

@@ -158,7 +158,7 @@ func TestForgedBatchOfVersion4IsNeverCertified(t *testing.T) {
 }
 
 func TestParkedMessagesKeepTheirOrder(t *testing.T) {
-	runUnderLeader(t, adversary{parksMessages: true, sides: allSides}, eventParkedMessages)
+	runUnderLeader(t, adversary{parksMessages: true, sides: allSides}, eventCertifiedParking)
 }
 
 // The inbox belongs to no chain, so no repair of one can replace a page of it.
