@@ -57,5 +57,8 @@ The two sides had different leaders, and the direct side's load generator lost m
 The tree halves the fixed part, and drafts need less time for each operation. So a header message can now name forwarders, and the tree is the default of a node with one core in a committee of at least 25.
 That threshold is a guess. With more cores it stays off.
 
+It costs latency where messages are cheap. With 28 validators pinned to one core each over loopback, at 8,000 payments/s, p50 / p99 were 68 / 184, 46 / 83 and 46 / 83 ms without it, and
+60 / 112, 52 / 93 and 52 / 91 with it (**measured** alternately on an idle machine; the first pair lost time to other guests). The busiest node used 0.65 to 0.69 cores, and then 0.57 to 0.61.
+
 **What stands in the way.** A leader verifies every forwarded owner signature before it proposes. That was 41% of its CPU time at 8,300 payments/s, or 25 us each (one profile of seven local validators), and the build 13%.
 On those VMs that fills about 40% of the core. Checking only its own half would need a rule for a member that forwards a forgery, which then costs a round.
