@@ -32,8 +32,7 @@ type Options struct {
 	// CensorshipTimeout is how long a leader with spare capacity may leave out an operation.
 	CensorshipTimeout time.Duration
 	// ShedBelowSpareCores is the number of spare cores below which a node that leads one partition defers the
-	// owner signatures of the others. That saves its host a fifth of its CPU time (estimated). It is 0, for
-	// never, until separate machines show a gain. Try 0.8 where leaders' hosts are saturated. See journal/shedding-checks.md.
+	// owner signatures of the others. With 0 it never does. See journal/shedding-checks.md.
 	ShedBelowSpareCores float64
 	// FetchTimeout is the wait for a peer's batches before another peer is asked.
 	FetchTimeout time.Duration
@@ -62,6 +61,7 @@ func DefaultOptions() Options {
 		MaxPendingBytes:      32 << 20,
 		MaintenanceInterval:  500 * time.Millisecond,
 		CensorshipTimeout:    3 * time.Second,
+		ShedBelowSpareCores:  0.8,
 		FetchTimeout:         time.Second,
 		FetchBytes:           4 << 20,
 		MaxArchiveLagBatches: 4096,
