@@ -86,7 +86,7 @@ At 100,000/s the network kept up, with a p99 of 3.3 s.
 
 | Step, and its time at 80,000/s | Option | Verdict |
 |---|---|---|
-| The first seconds of a load: p99 of 1,299, 972 and 735 ms | A client's flush interval followed the average of 32 results, from 0. So each early payment was a message to its node and another to the leader. The oldest wait now stands in. | Built. With 7 validators at 45,000/s over loopback, the first second's p50 was 199, 92 and 73 ms before, and 85, 67 and 72 after (**measured**). The ranges overlap; messages cost more between VMs. |
+| The first seconds of a load: p99 of 1,299, 972 and 735 ms | A client's flush interval followed the average of 32 results, from 0. So each early payment was a message to its node and another to the leader. The oldest wait now stands in. | Built. With 7 validators at 45,000/s over loopback, the first second's p50 was 199, 92 and 73 ms before, and 85, 67 and 72 after (**measured**). The ranges overlap. On 40 VMs at 70,000/s, the first second still had a p99 of 1.4 to 1.5 s, so this was not the main cause. |
 | Delivery, 14 ms | Deliver from the execution as soon as the certificate arrives, which saves about 6 ms (estimated) | Not built. A destination could then certify what no log of the source has a certificate for, which [the cut check](cut-check.md) would have to accept. |
 | Admission, 29 ms | The leader checks forwarded signatures during its build, which saves about 4 ms (estimated) | Not built. A faulty entry node could then spoil builds. |
 | | Entry nodes forward together with their votes | Not built. It saves about 60 of a leader's 400 messages per batch (estimated), and delays the clients of slow nodes, which set the p99. |
