@@ -47,7 +47,7 @@ the build 11%, the API with its HTTP/2 connections 9%, admission and forwarding 
 | [8 bytes of the parent's hash](history-bytes.md) | None measurable in CPU time; a sixth of the batch's bytes |
 | `cpucache.Map`, whose lookups can be prefetched, for owner keys, credits, details and the checkpoint queue. A payment no longer reads the details of a chain with only records. | 2.2 to 2.8 |
 | A helper that finishes offloaded work runs the loop's tasks itself | Within the noise |
-| The helper also runs the work that its last task has offloaded | 0.4 |
+| The helper also runs the work that its last task has offloaded. A review found that a gate's held tasks then delayed a vote's write, so the gate starts that work between them. | 0.4 |
 | A radix sort of a build's candidates, one more prefetch, and hashing a draft's digests together | 0.5 |
 | Groups of 65 to 94 owner signatures are padded, so that the library uses Pippenger's method | 0.9 of 43.5 in batches of 140; within the noise in batches of 200 |
 | Voters rebuild each batch from its draft. That change is for latency. | -2.9 |
@@ -58,7 +58,7 @@ the build 11%, the API with its HTTP/2 connections 9%, admission and forwarding 
 |---|---|---|
 | Profile-guided optimization | None: 35.0 against 34.8 | It also adds 5 CPU-minutes to a build. |
 | Straus's method in chunks for 100 to 400 signatures | 30 to 80% slower | I had counted additions, and not its mispredicted branches. |
-| `GODEBUG=schedtrace=2000000000` | 1.3 to 1.5 | It has the side effect that `sysmon` never sleeps, and so backs off to 10 ms. Without it, each system call after an idle moment restarts ticks of 70 us. It needs a re-exec, and a processor that blocks in a system call may be handed over 20 ms late. Its effect on the p99 is not measured. |
+| `GODEBUG=schedtrace=2000000000` | 1.3 to 1.5 | It has the side effect that `sysmon` never sleeps, and so backs off to 10 ms. Without it, each system call after an idle moment restarts ticks of 70 us. It needs a re-exec, and a processor that blocks in a system call may be handed over 20 ms late. On 40 machines at 70,000/s it saved nothing (31 us with and without, one run), and a late load generator hid any effect on the p99. |
 | No fsync for a voter's certificate | 1.5 (estimated) | A read could go backward after a power loss, and the progress record could be ahead of the log. |
 | Sparse 128-bit coefficients in the batch equation | 0.5 (estimated) | New cryptographic code, tied to the library's window size |
 | Coefficients of 64 bits | 2 (estimated) | A weaker check |

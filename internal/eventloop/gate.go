@@ -80,6 +80,9 @@ func (g *Gate) runHeldTasks() {
 	g.isRunning = true
 	count := 0
 	for ; count < len(g.held) && !g.isClosed; count++ {
+		if runner, isRunner := g.Loop.(*Runner); isRunner && count > 0 {
+			runner.startDeferred() // The held tasks are one task of the runner, and must not delay the work of an earlier one.
+		}
 		g.held[count]()
 	}
 	if count > 0 {

@@ -101,6 +101,15 @@ func (r *Runner) Offload(work, done func()) {
 	r.startOffloaded(next)
 }
 
+// startDeferred starts the work that the current task has offloaded so far.
+func (r *Runner) startDeferred() {
+	r.mutex.Lock()
+	next := r.deferred
+	r.deferred = offloadedWork{}
+	r.mutex.Unlock()
+	r.startOffloaded(next)
+}
+
 func (r *Runner) startOffloaded(next offloadedWork) {
 	if next.work == nil {
 		return

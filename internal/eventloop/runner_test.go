@@ -52,3 +52,21 @@ func TestBlockedWorkOfTheLastTaskDelaysNoLaterTask(t *testing.T) {
 	runner.Post(func() { close(released) })
 	<-finished
 }
+
+func TestHeldTaskOfAGateDoesNotDelayTheWorkOfAnEarlierOne(t *testing.T) {
+	t.Parallel()
+	runner := eventloop.NewRunner(eventloop.NewLimiter(1), time.Now)
+	defer runner.Stop()
+	gate := eventloop.NewGate(runner)
+	started, finished := make(chan struct{}), make(chan struct{})
+	runner.Post(func() {
+		gate.RunExclusive(func() (work, done func()) {
+			return func() {}, func() { gate.Offload(func() { close(started) }, func() {}) }
+		})
+		gate.RunTask(func() {
+			<-started
+			close(finished)
+		})
+	})
+	<-finished
+}
