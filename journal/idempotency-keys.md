@@ -17,7 +17,7 @@ after which keyed payments were declined for most of a day, with no warning. [Th
 
 The budget counts bytes, because a client that gives each key its own lifetime makes groups of one.
 
-The count matters more than the size. The Go client, the Python example and the load generator now default to 1 h: the peak then uses 26% of the budget on 6 partitions, and 79% on 2.
+The count matters more than the size. The Go client, the Python example's holds and the load generator now default to 1 h: the peak then uses 26% of the budget on 6 partitions, and 79% on 2.
 The commands keep 24 h. A person or a nightly job repeats them later than a worker does, and at one process per payment they stay far below 75 keys per second and partition.
 
 ## Results
@@ -43,3 +43,6 @@ One audited run had a key in each of 12,000 payments/s for 100 s, on nodes of tw
 ## Repeats under congestion
 
 The rules never refused a repeat, which sends nothing. But the mempool, twice, and the leader's first filter judged it by its legs. The API checked its recipients too. All now ask `Table.IsKeyInUse`.
+
+A model that had not written this reproduced two defects in it. A key of 1 ms was in use at the last batch and free in the next, so its payment skipped the checks: admission now needs 10 s of remaining lifetime.
+And a wrong signature got another error if the key was in use, which revealed a chain's order IDs: it now gets the refusal that was waived.

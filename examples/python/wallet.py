@@ -30,7 +30,8 @@ from pay import encode_uvarint
 KIND_BYTES = {"TRANSFER": 1, "OPEN_CHAIN": 8, "CREATE_HOLD": 19, "CAPTURE_HOLD": 20, "VOID_HOLD": 21}
 IDEMPOTENCY_PREFIX = b"\x80"
 ACCOUNT_KIND_BYTE = b"\x01"
-KEY_LIFETIME_MS = 60 * 60 * 1000
+# A bank can deliver a deposit again on the next day. A checkout is retried sooner, and is far more frequent.
+KEY_LIFETIMES_MS = {"TRANSFER": 24 * 60 * 60 * 1000, "CREATE_HOLD": 60 * 60 * 1000}
 MAX_CLOCK_SKEW_SECONDS = 10  # Between the clocks of any two nodes.
 END_OF_STREAM_FLAG = 2
 PAYMENT_KINDS = ("MESSAGE_KIND_CREDIT", "MESSAGE_KIND_REFUND")
@@ -109,7 +110,7 @@ class Committee:
         """Sign and submit an operation, and return the ID of the one that has taken effect. Raise OperationError otherwise."""
         operation = {"chain": chain, "id": str(pay.generate_operation_id()), "kind": f"OPERATION_KIND_{kind}", **fields}
         if idempotency_key is not None:
-            operation |= {"idempotencyKey": encode_base64(idempotency_key), "idempotencyLifetimeMs": KEY_LIFETIME_MS}
+            operation |= {"idempotencyKey": encode_base64(idempotency_key), "idempotencyLifetimeMs": KEY_LIFETIMES_MS[kind]}
         digest = hashlib.sha256(pay.DIGEST_PREFIX + bytes.fromhex(self.network_id) + encode_signed_fields(operation)).digest()
         operation["signature"] = signer.sign(digest).hex()
         result = self.confirm_result(operation)

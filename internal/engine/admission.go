@@ -55,7 +55,8 @@ type Sender interface {
 
 // KeyedSender is a Sender with idempotency keys.
 type KeyedSender interface {
-	// IsKeyInUse reports whether operation is a repeat or a conflict, which sends no message.
+	// IsKeyInUse reports whether operation is a repeat or a conflict, which sends no message, also if it waits some seconds for its batch.
+	// The answer must not reach a caller whose signature is invalid.
 	IsKeyInUse(operation *protocol.Operation) bool
 }
 

@@ -37,6 +37,17 @@ func TestVersion4ReturnsTheFirstPaymentToARepeatForACongestedRecipient(t *testin
 	c.waitUntil("parked messages", func() bool { return n.ledger.Status().OutboxMessages == 0 })
 	require.ErrorIs(t, n.submitOperation(c.newTransfer(1, 2, 0)).Err, engine.ErrBackpressure)
 
+	forged := c.newKeyedTransfer()
+	forged.Signature[0]++
+	require.ErrorIs(t, n.submitOperation(forged).Err, engine.ErrBackpressure, "only the owner may learn that the key is in use")
+
+	expiring := *c.newKeyedTransfer()
+	expiring.Idempotency, expiring.Legs[0].Recipient = &protocol.Idempotency{Key: []byte("order-2"), Lifetime: time.Millisecond}, 3
+	require.NoError(t, n.submitOperation(c.signOperation(expiring)).Err)
+	reused := *c.newKeyedTransfer()
+	reused.Idempotency = expiring.Idempotency
+	require.ErrorIs(t, n.submitOperation(c.signOperation(reused)).Err, engine.ErrBackpressure, "the key is free in the next batch")
+
 	repeat := n.submitOperation(c.newKeyedTransfer())
 	require.NoError(t, repeat.Err)
 	require.Equal(t, protocol.ResultRepeated, repeat.Outcome.Result)

@@ -3,6 +3,7 @@ package v4
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/account"
@@ -50,15 +51,18 @@ func (a *admission) ReadSender(id protocol.ChainID) (engine.Sender, error) {
 // CheckBackpressure implements engine.Admission. Only the certified congestion matters, and not the sender's own backlog.
 func (a *admission) CheckBackpressure(admitted engine.Sender, operation *protocol.Operation, _ uint64) error {
 	s := admitted.(*sender)
-	err := a.filter.CheckOperation(a.state.partition, operation, s.details.Subscribers, s.draft.ListPayout(s, operation))
-	if err != nil && !s.IsKeyInUse(operation) {
+	if err := a.filter.CheckOperation(a.state.partition, operation, s.details.Subscribers, s.draft.ListPayout(s, operation)); err != nil {
 		return &translatedError{err, engine.ErrBackpressure}
 	}
 	return nil
 }
 
-func (s *sender) IsKeyInUse(operation *protocol.Operation) bool {
-	return s.state.partition.Keys().IsKeyInUse(operation, s.timestamp)
+func (s *sender) IsKeyInUse(operation *protocol.Operation) bool { return s.state.isKeyInUse(operation) }
+
+// isKeyInUse is false for a key that is about to expire, with which an operation could skip the checks of admission and then pay.
+func (c *chainState) isKeyInUse(operation *protocol.Operation) bool {
+	const maxBatchWait = 10 * time.Second
+	return c.partition.Keys().IsKeyInUse(operation, c.certificate.Header.Timestamp.Add(maxBatchWait))
 }
 
 func (s *sender) GetDetails(protocol.ChainID) *account.Details { return s.details }

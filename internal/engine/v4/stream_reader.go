@@ -31,7 +31,7 @@ func (r *reader) ReadMessageState(query engine.MessageQuery) (load func() (engin
 
 // IsKeyInUse implements engine.StreamReader.
 func (r *reader) IsKeyInUse(operation *protocol.Operation) bool {
-	return r.state.partition.Keys().IsKeyInUse(operation, r.state.certificate.Header.Timestamp)
+	return r.state.isKeyInUse(operation)
 }
 
 // ListOutbox implements engine.StreamReader.

@@ -137,14 +137,15 @@ func (s *Server) refuseNewOperations(ctx context.Context, p *partition, refusals
 	isNew, _, err := readState(ctx, p, nil, func(view *replica.View) (map[*submission]bool, error) {
 		isNew := map[*submission]bool{}
 		streams, hasStreams := view.ChainReader.(engine.StreamReader)
-		for entry := range refusals {
-			if hasStreams && streams.IsKeyInUse(entry.operation) {
-				continue
-			}
+		for entry, failure := range refusals {
 			if sender, err := view.ReadChain(entry.operation.Chain); err == nil {
 				_, executed, err := sender.FindOutcome(entry.operation.ID)
 				age := view.Certificate().Header.Timestamp.Sub(entry.operation.ID.Timestamp())
 				isNew[entry] = err == nil && !executed && age <= s.network.OperationTTL
+			}
+			if isNew[entry] && hasStreams && streams.IsKeyInUse(entry.operation) {
+				isNew[entry] = false
+				entry.waivedRefusal.Store(failure)
 			}
 		}
 		return isNew, nil

@@ -102,3 +102,18 @@ func TestKnownBugFullPayrollPastAStoppedSubscriberBlocksTheRelayForAllPayers(t *
 	failure, _ := findRefusalBesideStalledEvents(protocol.MaxLegs)
 	require.Equal(t, cairnv1.ErrorReason_ERROR_REASON_BACKPRESSURE, failure.GetReason(), "the bug is fixed: require the admission")
 }
+
+func TestRepeatWithAnInvalidSignatureGetsTheRefusalOfANewPayment(t *testing.T) {
+	const unknownRecipient = cairnv1.ErrorReason_ERROR_REASON_UNKNOWN_RECIPIENT
+	for reason, expected := range map[cairnv1.ErrorReason]cairnv1.ErrorReason{
+		cairnv1.ErrorReason_ERROR_REASON_INVALID_SIGNATURE: unknownRecipient,
+		cairnv1.ErrorReason_ERROR_REASON_INVALID_REQUEST:   unknownRecipient,
+		cairnv1.ErrorReason_ERROR_REASON_OVERLOADED:        cairnv1.ErrorReason_ERROR_REASON_OVERLOADED,
+	} {
+		var result *cairnv1.SubmitResult
+		entry := &submission{deliver: func(delivered *cairnv1.SubmitResult) { result = delivered }}
+		entry.waivedRefusal.Store(cairnv1.NewError(unknownRecipient, "waived"))
+		entry.fail(cairnv1.NewError(reason, "of the replica"))
+		require.Equal(t, expected, result.Error.Reason)
+	}
+}

@@ -27,9 +27,15 @@ type submission struct {
 	deferredRefusals *itemQueue[*submission]
 	// refusal is why the submission is in such a queue.
 	refusal *cairnv1.Error
+	// waivedRefusal is what a new payment would have got instead of this repeat. It replaces any other permanent
+	// refusal, so that a caller without the chain's signature does not learn which idempotency keys are in use.
+	waivedRefusal atomic.Pointer[cairnv1.Error]
 }
 
 func (s *submission) fail(failure *cairnv1.Error) {
+	if waived := s.waivedRefusal.Load(); waived != nil && !failure.Retryable && failure.Effect == cairnv1.ErrorEffect_ERROR_EFFECT_NOT_APPLIED {
+		failure = waived
+	}
 	if s.deferredRefusals != nil && dependsOnState(failure) {
 		s.deferredRefusals.addItem(&submission{request: s.request, operation: s.operation, deliver: s.deliver, refusal: failure})
 		return

@@ -121,16 +121,29 @@ func (p *Pool) checkAdmission(offered *entry, sender engine.Sender, pending chai
 	recipients := engine.AppendRecipients(buffer[:0], operation, sender)
 	offered.messageCount = len(recipients)
 	backlog := sender.CountUndelivered() + uint64(pending.messageCount)
+	var refusal error
 	if offered.source == p.clients {
-		if err := p.checkQueueDelay(offered, sender, recipients, int(backlog)+len(recipients)); err != nil {
+		if err := p.checkQueueDelay(offered); err != nil {
 			return err
 		}
+		refusal = p.checkDestinations(offered, recipients, int(backlog)+len(recipients))
 	}
-	return p.ledger.CheckBackpressure(sender, operation, uint64(pending.messageCount))
+	if refusal == nil {
+		refusal = p.ledger.CheckBackpressure(sender, operation, uint64(pending.messageCount))
+	}
+	if refusal != nil && isKeyInUse(sender, operation) {
+		offered.waivedRefusal, refusal = refusal, nil
+	}
+	return refusal
+}
+
+func isKeyInUse(sender engine.Sender, operation *protocol.Operation) bool {
+	keyed, hasKeys := sender.(engine.KeyedSender)
+	return hasKeys && keyed.IsKeyInUse(operation)
 }
 
 // isBackpressured reports whether the certified state makes a leader refuse operation, if it is forwarded now.
 func (p *Pool) isBackpressured(operation *protocol.Operation) bool {
 	sender, err := p.ledger.ReadSender(operation.Chain)
-	return err == nil && errors.Is(p.ledger.CheckBackpressure(sender, operation, 0), ErrBackpressure)
+	return err == nil && errors.Is(p.ledger.CheckBackpressure(sender, operation, 0), ErrBackpressure) && !isKeyInUse(sender, operation)
 }

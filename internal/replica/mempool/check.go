@@ -1,6 +1,7 @@
 package mempool
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/engine"
@@ -94,7 +95,7 @@ func (p *Pool) FinishCheck(results []error) {
 		case results[index] != nil:
 			// A correct peer forwards one too, if the chain's owner changes meanwhile.
 			checked.source.restrictedUntil = p.config.Now().Add(forwarderRestriction)
-			p.finishEntry(checked, Result{Err: results[index]})
+			p.finishEntry(checked, Result{Err: cmp.Or(checked.waivedRefusal, results[index])})
 		case earlier != nil:
 			earlier.addWaiters(checked.waiters)
 			checked.waiters = nil

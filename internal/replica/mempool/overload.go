@@ -75,7 +75,7 @@ func (c *overloadController) recordBatch(now time.Time, count int, delay time.Du
 // checkQueueDelay refuses a client's operation that would wait too long. backlog is the number of
 // messages that its chain would have without an ack. A chain within its share does not wait for
 // what exceeds the shares of other chains, so that does not count against it.
-func (p *Pool) checkQueueDelay(offered *entry, sender engine.Sender, recipients []protocol.ChainID, backlog int) error {
+func (p *Pool) checkQueueDelay(offered *entry) error {
 	queuedCount := p.clients.count - p.blockedCount
 	if !offered.isExcess {
 		queuedCount -= p.clients.excessCount
@@ -83,9 +83,11 @@ func (p *Pool) checkQueueDelay(offered *entry, sender engine.Sender, recipients 
 	if !p.overload.operations.admitItem(offered.arrivalTime, queuedCount) {
 		return ErrOverloaded
 	}
-	if keyed, hasKeys := sender.(engine.KeyedSender); hasKeys && keyed.IsKeyInUse(offered.Operation) {
-		return nil
-	}
+	return nil
+}
+
+// checkDestinations is checkQueueDelay for the partitions to which offered sends.
+func (p *Pool) checkDestinations(offered *entry, recipients []protocol.ChainID, backlog int) error {
 	for _, recipient := range recipients {
 		if err := p.checkDestination(recipient, offered.arrivalTime, backlog); err != nil {
 			return err

@@ -65,6 +65,8 @@ type entry struct {
 	backpressureTime time.Time
 	// isExcess is set if the chain had its share of operations in the pool when the entry arrived.
 	isExcess, isFinished bool
+	// waivedRefusal is what a new payment would have got instead of this repeat. It is the result if the signature is invalid.
+	waivedRefusal error
 	// isOfSelfRoutingRelay subjects the entry to relayOrder.
 	isOfSelfRoutingRelay bool
 }

@@ -69,7 +69,7 @@ func assertInMemory(err error) {
 	}
 }
 
-// IsKeyInUse reports whether operation is a repeat or a conflict in the next batch, at time now, and so sends no message.
+// IsKeyInUse reports whether operation is a repeat or a conflict in a batch at time now, and so sends no message.
 func (t *Table) IsKeyInUse(operation *protocol.Operation, now protocol.Timestamp) (found bool) {
 	if operation.Idempotency != nil {
 		_, found = t.findUse(v4.ComputeKeyID(operation), now)
