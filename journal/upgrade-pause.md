@@ -21,7 +21,8 @@ The last node converted 1.2 to 1.7 s after the 27th. Its clients then also wait 
 The limit is about 2.5 s on these VMs (estimated): 200,000 checkpoints and their saves at 25 us, and 5 CPU-seconds of conversion, on 4 cores.
 
 On an idle machine, with 4 validators on 4 cores each and 200 MB of records, alternately (measured): 10.4, 7.1 and 7.0 s at 74463205, and 5.1, 5.2 and 4.9 s at 60ffd3e4.
-**So the pause fell by about a third, and not by half.**
+A second series gave 10.6, 7.9 and 7.6 s, against 4.8, 6.0 and 5.7 s at 63da1dfa, so the changes after 60ffd3e4 show no gain there.
+**The pause fell by 28% on that machine and by 35% on the VMs, and not by half.**
 
 ## Changes
 

@@ -57,3 +57,8 @@ The node of M26 still collects garbage almost continuously, because its 74 MB of
 
 Of the known issues of delivery and storage, only one can lose a message: a quorum with both a refused chain and a gap from a bug. It stays open, because a node knows only the hash
 of a refused chain's record, and so cannot tell which messages that explains. The others end with a leader's term, a backlog or a repair.
+
+## Deliberate bugs
+
+At af50c87f, 69 of the 71 failed their tests. The other two need a leader that parks messages. Since proposals travel as drafts, voters could not rebuild that leader's valid batches,
+and deposed it at once. It now sends whole proposals, and both are detected again. Three entries of version 3 now name that version of the simulator.
