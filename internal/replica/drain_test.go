@@ -271,6 +271,8 @@ func TestDrainIsCancelledIfAtMostFMembersRunAChain(t *testing.T) {
 			c.startDrain(5)
 
 			require.NoError(t, c.nodes[3].submitOperation(c.newTransfer(2, 3, 0)).Err)
+			draining, _ := c.nodes[3].config.Verifier.FindEpoch(1)
+			require.Equal(t, draining.DeriveCancellation(), c.nodes[3].config.Verifier.LatestEpoch())
 			require.EqualValues(t, protocol.Version3, c.nodes[3].follower.applied.Header.ProtocolVersion)
 		})
 	}

@@ -70,7 +70,7 @@ var accountRuleMutations = []mutation{
 	{
 		"a key pays twice in one block",
 		Substitution{idempotencyDirectory, `c\.uses\[use\.KeyID\] = use`, `_ = use`},
-		partitionDirectory, "TestVoterRejectsABodyThatBreaksAnAccountRule", `key of the same block|invented repeat`,
+		partitionDirectory, "TestVoterRejectsABodyThatBreaksAnAccountRule", `key of the same block`,
 	},
 	{
 		"a declined payment uses its key",

@@ -31,7 +31,7 @@ type NodeReport struct {
 type Survey struct {
 	Committee      *protocol.EpochRecord
 	PartitionCount int
-	// CheckpointInterval, MaxClockSkew and OutcomeRetention are those of the genesis file.
+	// CheckpointInterval and MaxClockSkew are those of the genesis file, and OutcomeRetention is its effect in protocol version 4.
 	CheckpointInterval time.Duration
 	MaxClockSkew       time.Duration
 	OutcomeRetention   time.Duration
@@ -45,7 +45,7 @@ func NewSurvey(network *client.Client) *Survey {
 	return &Survey{
 		Committee: network.LatestEpoch(), PartitionCount: network.Network().PartitionCount,
 		CheckpointInterval: network.Network().CheckpointInterval, MaxClockSkew: network.Network().MaxClockSkew,
-		OutcomeRetention: network.Network().OutcomeRetention,
+		OutcomeRetention: max(network.Network().OutcomeRetention, 2*network.Network().OperationTTL),
 	}
 }
 

@@ -104,8 +104,8 @@ func (f *fence) checkEpochReached(summary *answerSummary) error {
 			`bring back a later disk, or give up any later batch with "cairn resume"`, highest.Partition, latest-1, protocol.NewKnownBatch(highest), highest.Epoch))
 	case highest.NextEpoch() > latest && f.tip.Header.Height < highest.Height && !f.isBatchLocked(f.highest.hash):
 		f.cause = recovery.CauseBatchUnavailable
-		return oldStateError(fmt.Sprintf(`partition %d: the state is old: batch %s switches to epoch %d, but no node has that batch or the committee change: `+
-			`bring back a later disk, or give up that batch with "cairn resume"`, highest.Partition, protocol.NewKnownBatch(highest), highest.NextEpoch()))
+		return oldStateError(fmt.Sprintf(`partition %d: the state may be old: batch %s switches to epoch %d, but no node has supplied that batch or the committee change yet: `+
+			`if none that is starting has it, bring back a later disk, or give up that batch with "cairn resume"`, highest.Partition, protocol.NewKnownBatch(highest), highest.NextEpoch()))
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/ledger/v4/partition"
@@ -246,7 +247,7 @@ func TestVoterRejectsABodyThatBreaksAnAccountRule(t *testing.T) {
 		if err := n.nodes[0][0].DeriveBatch(&valid.header, n.epoch, body); name == "" {
 			require.NoError(t, err)
 		} else {
-			require.ErrorIs(t, err, partition.ErrInvalidBatch, name)
+			assert.ErrorIs(t, err, partition.ErrInvalidBatch, name)
 		}
 	}
 }
