@@ -66,15 +66,17 @@ the build 11%, the API with its HTTP/2 connections 9%, admission and forwarding 
 
 ## Result
 
-**The target of 40% is missed.** It would take about 5 us more on an idle machine, and the options above that keep every check give 3.
+**The target of 40% is missed, and on an idle machine the figure is still 29%.** The drafts have used most of what these changes saved.
+The target needs 5.7 us less there, and the options above that keep every check give about 4 (estimated).
 
 | Machine | 0e0bb7a | Version 4 | Less |
 |---|---|---|---|
+| Idle, 32 cores, `test/measurements/voter.sh` (5d2c986e) | 52.4, 48.2, 51.7 | 37.1, 34.8, 36.7 | 29% |
 | Idle, 32 cores, seven replays at once (bbada5d8, before the padding) | 56.9, 56.3, 55.7 | 39.0, 39.6, 39.5 | 30% |
 | Busy, one pair at once | 51.3 | 32.7 | 36% |
 | The same, before these changes and the drafts | 50.3 | 36.4 | 28% |
 
-An idle machine is the worse one: there the shared kernel time is larger, and `sysmon` alone took up to 2.4 us.
+I have no profile from the idle machine. On the busy one, the scheduler and `sysmon` took more as its load fell, which may explain the difference.
 
 ## Other payers beside a disturbance
 
