@@ -33,3 +33,8 @@ Three figures are half, 90% and all of the joiners. The last three of thirty wer
 
 At 30,000/s a batch takes 24 ms against a limit of 10, and a payment 104 ms against 29. So a payment lasts over four batches: it misses one whole batch on its way to the leader (14 ms), and its result takes 13 ms after the credit's certificate.
 The owner signatures add only 1.2 ms to a batch's path.
+
+## The second question
+
+Drafts shorten a batch's serial path and cost each voter more, and the one-pass restore was tuned on 8 machines. Which variants win with 40? Does the upgrade now pause for under 15 s, and do the three failures pass at Corvane's size with a power loss?
+Forty machines of one core run beside them, as one partition's share of the national layout, so that the run of 480 does not fail on its set-up.
