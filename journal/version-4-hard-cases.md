@@ -38,3 +38,7 @@ The owner signatures add only 1.2 ms to a batch's path.
 
 Drafts shorten a batch's serial path and cost each voter more, and the one-pass restore was tuned on 8 machines. Which variants win with 40? Does the upgrade now pause for under 15 s, and do the three failures pass at Corvane's size with a power loss?
 Forty machines of one core run beside them, as one partition's share of the national layout, so that the run of 480 does not fail on its set-up.
+
+## The third question
+
+Do three audited runs of each kind of rejoin meet the gates, alternating with 0e0bb7a? Hosts move a result by a third, so each alternation gets its own set of 40 machines.
