@@ -49,6 +49,9 @@ Of 16.5 sampled CPU-seconds, TLS and sockets took 2.6, hashing record pages 1.6,
 | Six joiners of eight: the median one; the last, s | 11.7, 11.5; 13.3, 18.2 | 10.3, 10.2; 13.1, 12.6 |
 | The same without the extra requests at the other two | | 10.8; 12.0 |
 
+A review found that the first query for an old outcome built its index on the event loop, at any time in the three minutes after a start: 51 ms at 5,000 payments/s in the partition, and 370 ms
+at 30,000/s (measured). So that index is now built in the background, a second after the partition starts to vote. Its CPU time is moved out of the rejoin, and no longer saved.
+
 ## On 40 machines
 
 Measured at 64ad2619 on 40 VMs of 4 cores, unaudited, with the other changes of that commit. The joiner's host lost 3% of its time to other guests.

@@ -59,7 +59,12 @@ func (r *Replica) isArchiveFarBehind() bool {
 	}
 	tip := r.log.Tip()
 	isLogTrusted := r.log.NextHeight() == 1 || tip != nil && tip.Header.Epoch == r.config.Verifier.LatestEpoch().Epoch
-	return isLogTrusted && target.HasVersion(protocol.Version4) &&
-		target.Height > applied.Height+protocol.BatchHeight(r.options.MaxArchiveLagBatches) &&
-		target.Timestamp.Sub(applied.Timestamp) > maxLagIntervals*r.network.CheckpointInterval
+	return isLogTrusted && target.HasVersion(protocol.Version4) && r.isFarBelowTarget(applied)
+}
+
+// isFarBelowTarget reports that a restore is faster than the execution of the batches after header.
+func (r *Replica) isFarBelowTarget(header *protocol.Header) bool {
+	target := &r.getTargetCertificate().Header
+	return target.Height > header.Height+protocol.BatchHeight(r.options.MaxArchiveLagBatches) &&
+		target.Timestamp.Sub(header.Timestamp) > maxLagIntervals*r.network.CheckpointInterval
 }

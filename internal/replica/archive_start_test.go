@@ -67,6 +67,19 @@ func TestVersion4EmptyArchiveIsCurrentBeforeItHasItsHistory(t *testing.T) {
 	require.Zero(t, archive.Status().Restore.StartTime)
 }
 
+func TestVersion4EmptyArchiveRefusesAnOutdatedPivot(t *testing.T) {
+	c, archive := addLateArchive(t, func(config *Config) {
+		config.Options.MaxArchiveLagBatches, config.Sender = 10, batchOnlySender{config.Sender}
+	})
+	c.waitUntil("search", func() bool { return archive.startup.archive.isSearching })
+	require.Nil(t, archive.ledger)
+	outdated, err := c.nodes[0].ReadBatch(2)
+	require.NoError(t, err)
+
+	require.False(t, archive.canContinueFrom(outdated.Certificate))
+	require.True(t, archive.canContinueFrom(c.nodes[0].Status().Applied))
+}
+
 func TestEmptyArchiveOfAnUpgradedNetworkRestoresVersion4(t *testing.T) {
 	skipUnlessVersion(t, protocol.Version3)
 	signer := protocoltest.NewSigner("archive")

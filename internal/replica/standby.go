@@ -9,7 +9,7 @@ import (
 const (
 	// standbyCheckInterval is the period at which a standby checks whether it must end.
 	standbyCheckInterval = 20 * time.Millisecond
-	// maxStandbyCertificateAge is the age of the highest certificate from which the quorum may be waiting for this node.
+	// maxStandbyCertificateAge is the time without a new certificate from which the quorum may be waiting for this node.
 	maxStandbyCertificateAge = time.Second
 	// standbyLag is how far a standby stays behind. The node executes those batches after its last download, when most cores are idle.
 	standbyLag = 4 * time.Second
@@ -22,7 +22,9 @@ type standby struct {
 	config *Config
 	// getHighestHeader returns the header of the highest known certificate.
 	getHighestHeader func() *protocol.Header
-	hasSpareVoters   func(*protocol.Header) bool
+	// getHighestTime returns when that certificate arrived.
+	getHighestTime func() time.Time
+	hasSpareVoters func(*protocol.Header) bool
 	// onEnd runs on the loop.
 	onEnd    func()
 	isActive bool
@@ -53,13 +55,14 @@ func (s *standby) postponesBatch(header *protocol.Header) bool {
 func (s *standby) isUseful() bool {
 	config, now, header := s.config, s.config.Loop.Now(), s.getHighestHeader()
 	return config.IsRestoring != nil && config.IsRestoring() && config.RestoreBudget.IsDownloadingFast(now) &&
-		s.hasSpareVoters(header) && now.Sub(header.Timestamp.Time()) < maxStandbyCertificateAge
+		s.hasSpareVoters(header) && now.Sub(s.getHighestTime()).Abs() < maxStandbyCertificateAge
 }
 
 func (r *Replica) newStandby() standby {
 	return standby{
 		config: &r.config, hasSpareVoters: r.hasSpareVoters,
 		getHighestHeader: func() *protocol.Header { return &r.machine.HighestCertificate().Header },
+		getHighestTime:   func() time.Time { return r.machine.GetHighestTime() },
 		onEnd: func() {
 			r.runTask(func() {
 				if r.follower.applied != nil {

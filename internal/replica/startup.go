@@ -212,7 +212,8 @@ func (r *Replica) canContinueFrom(pivot *protocol.Certificate) bool {
 	height := pivot.Header.Height
 	switch {
 	case r.startup.archive.isSearching:
-		return height > 0 && (r.ledger == nil || height >= r.ledger.NextHeight()) && r.isArchiveFarBehind()
+		// One faulty peer could otherwise offer a pivot that is older than the stored snapshot.
+		return r.isArchiveFarBehind() && !r.isFarBelowTarget(&pivot.Header)
 	case r.ledger != nil:
 		return height >= r.log.NextHeight() && height > r.startup.pivot.Header.Height
 	case r.needsRefill(pivot):

@@ -1,6 +1,8 @@
 package v4
 
 import (
+	"time"
+
 	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
@@ -32,7 +34,16 @@ func (x *Executor) StartStreams(callbacks engine.StreamConfig, tip *protocol.Cer
 		Logger: config.Logger, Rand: config.Rand, RetryInterval: config.Options.StreamRetryInterval,
 	}, tip)
 	x.streams = &streams{service, x.chainState, x.repairer}
+	x.scheduleOldIndex()
 	return x.streams
+}
+
+// scheduleOldIndex indexes the old outcomes outside the loop, once the node's other partitions have had time to catch up.
+func (x *Executor) scheduleOldIndex() {
+	const delay = time.Second
+	if buildIndex := x.partition.Outcomes().PrepareOldIndex(); buildIndex != nil {
+		x.config.Loop.Schedule(delay, func() { x.config.Loop.Offload(buildIndex, func() {}) })
+	}
 }
 
 // ListCheckpointRequests implements engine.CheckpointRequester.

@@ -182,6 +182,9 @@ func (m *Machine) SetReady(now time.Time, ready bool) {
 // above the tip.
 func (m *Machine) HighestCertificate() *protocol.Certificate { return m.highest.Certificate }
 
+// GetHighestTime returns when a received certificate last raised HighestCertificate, or the zero time.
+func (m *Machine) GetHighestTime() time.Time { return m.highestTime }
+
 // applyRules runs after every input. Inputs only record facts; each rule here
 // tests its own condition and acts on it. The rules are ordered so that one pass
 // suffices.

@@ -71,7 +71,7 @@ func (h *sourceHistory) computeTimeout(sources []protocol.PublicKey) time.Durati
 
 // mayAllBeFaulty is true for a single source even if the committee tolerates no fault, because it may be an archive.
 func (s *Service) mayAllBeFaulty(sourceCount int) bool {
-	return sourceCount <= max(s.getCommitteeFaultLimit(), 1)
+	return sourceCount <= max(s.GetCommitteeFaultLimit(), 1)
 }
 
 // getFailureRank returns 0 if offered has a source that is correct or untried, and otherwise more for a later failure.

@@ -155,9 +155,9 @@ func (r *restore) countOffers(source protocol.PublicKey) (count int) {
 // getFaultLimit returns the number of peers that may be faulty.
 func (s *Service) getFaultLimit() int { return len(s.config.Sender.ListPeers()) / 3 }
 
-// getCommitteeFaultLimit is getFaultLimit without the effect of retired members and archives,
+// GetCommitteeFaultLimit is getFaultLimit without the effect of retired members and archives,
 // with which a third of the peers can be more than the correct holders.
-func (s *Service) getCommitteeFaultLimit() int {
+func (s *Service) GetCommitteeFaultLimit() int {
 	return min(s.getFaultLimit(), s.config.Verifier.LatestEpoch().FaultLimit())
 }
 
@@ -181,7 +181,7 @@ func (s *Service) abandonMinorityPivot(attempt *restore) bool {
 	isTimedOut := s.mayAllBeFaulty(len(sources)) && s.config.Loop.Now().Sub(attempt.pivotTime) >= timeout
 	for _, offered := range candidates {
 		count := len(offered.sources)
-		isOutranked := count > s.getCommitteeFaultLimit() && len(sources) < s.computeSourceThreshold(count)
+		isOutranked := count > s.GetCommitteeFaultLimit() && len(sources) < s.computeSourceThreshold(count)
 		hasOtherSource := slices.ContainsFunc(offered.sources, func(key protocol.PublicKey) bool { return !slices.Contains(sources, key) })
 		if (isOutranked || isTimedOut && hasOtherSource) &&
 			attempt.callbacks.IsAcceptable(offered.certificates[0]) && slices.ContainsFunc(offered.certificates, isAuthentic) {
@@ -233,7 +233,7 @@ func (s *Service) choosePivot(attempt *restore) {
 					rule.MinSources = s.getFaultLimit() + 1
 				}
 				if !attempt.history.hasAwaitedSource(offered.sources) {
-					rule.MaxSilentSources = max(s.getCommitteeFaultLimit(), 1)
+					rule.MaxSilentSources = max(s.GetCommitteeFaultLimit(), 1)
 				}
 				s.stopRepairs()
 				s.progress.PivotHeight, s.progress.SourceCount = pivot.Header.Height, len(offered.sources)

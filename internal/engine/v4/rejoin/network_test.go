@@ -110,6 +110,8 @@ func (n *testNode) startProcess() {
 			Partition: protocol.PartitionID(id), Self: n.key, Verifier: n.network.verifier, Loop: n.loop, Store: store, Sender: n,
 			Budget: n.budget, Logger: slog.New(slog.NewTextHandler(&n.log, nil)), Rand: n.network.random, Options: n.network.options,
 		}))
+		// The committee has one member, who signs every certificate.
+		n.services[id].getFaultLimit = func() int { return len(n.ListPeers()) / 3 }
 	}
 }
 

@@ -54,7 +54,7 @@ func (s *Service) startRestore(attempt *statesync.Attempt) statesync.Transfer {
 	d.progress.TotalBytes, d.progress.DoneBytes, d.progress.ReusedBytes = 0, 0, 0
 	r.download = d
 	s.restore, s.state = r, nil
-	d.swarm = &swarm{download: d, pivot: r.getPivot().ComputeHash(), faultLimit: len(s.config.Sender.ListPeers()) / 3, servers: map[unitID][]*source{}}
+	d.swarm = &swarm{download: d, pivot: r.getPivot().ComputeHash(), faultLimit: s.getFaultLimit(), servers: map[unitID][]*source{}}
 	d.swarm.announceUnits(s.config.Loop.Now())
 	s.config.Loop.Post(func() {
 		if d.isRunning {

@@ -39,9 +39,10 @@ type Config struct {
 
 // Service implements engine.SnapshotSource and engine.SnapshotSink.
 type Service struct {
-	config   Config
-	pivots   *statesync.Service
-	isClosed bool
+	config        Config
+	pivots        *statesync.Service
+	getFaultLimit func() int
+	isClosed      bool
 	// withheld has, in ascending order, the chains that are not served.
 	withheld atomic.Pointer[[]protocol.ChainID]
 	// restore is the latest one, until it ends. state is the result of the last that succeeded, until TakeState.
@@ -61,6 +62,7 @@ func New(config Config) *Service {
 		Sender: config.Sender, Budget: config.Budget, Logger: config.Logger, Rand: config.Rand, Options: config.Options,
 		NewTransfer: s.startRestore, FirstTransferVersion: protocol.Version4,
 	})
+	s.getFaultLimit = s.pivots.GetCommitteeFaultLimit
 	return s
 }
 

@@ -25,7 +25,7 @@ const (
 type swarm struct {
 	download *download
 	pivot    protocol.Hash
-	// faultLimit is a third of the peers. With that many other joiners, no quorum is left.
+	// faultLimit is the committee's f. With that many other joiners, no quorum is left.
 	faultLimit int
 	// joiners has the others. rank is the number of those whose key is below this node's.
 	joiners []*source

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -143,6 +144,33 @@ func TestOnlyAQueryForAnExpiredIDIndexesTheOldSegments(t *testing.T) {
 	header.Timestamp = header.Timestamp.Add(parameters.OutcomeRetention - parameters.OperationTTL)
 	commitBatch(restored, &parameters, header, nil)
 	require.Nil(t, restored.deferred)
+}
+
+func TestOldSegmentsAreIndexedWhileBatchesCommit(t *testing.T) {
+	parameters := protocol.DefaultParameters()
+	log, random := NewLog(), rand.New(rand.NewPCG(1, 1))
+	var outcomes []v4.Outcome
+	header := v4.SegmentHeader{Timestamp: startTime}
+	commitBatches := func(log *Log, count int) {
+		for range count {
+			header.Height++
+			header.Timestamp += 1000
+			outcomes = append(outcomes, newOutcome(random, header.Timestamp))
+			commitBatch(log, &parameters, header, outcomes[len(outcomes)-1:])
+		}
+	}
+	commitBatches(log, 300)
+	restored := copyLog(t, log)
+	var build sync.WaitGroup
+	build.Go(restored.PrepareOldIndex())
+	commitBatches(restored, 60)
+	build.Wait()
+
+	require.NotEmpty(t, restored.deferred.index.tables)
+	for _, expected := range outcomes {
+		_, found := restored.FindOutcome(expected.OutcomeKey, new(v4.Outcome))
+		require.Equal(t, restored.CoversTime(expected.ID.Timestamp()), found)
+	}
 }
 
 func TestOutcomeOutlivesItsIDWithAShortRetention(t *testing.T) {
