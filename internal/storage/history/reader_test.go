@@ -43,6 +43,7 @@ func damagePart(t *rapid.T, parts map[string][]byte) {
 }
 
 func TestReaderAgreesWithAFullScan(t *testing.T) {
+	t.Parallel()
 	const batchCount, chainCount = 7*partBatches + 2*windowBatches + 5, absentChain
 	batches := generateBatches(batchCount, chainCount)
 	nearBoundary := rapid.Custom(func(t *rapid.T) int {

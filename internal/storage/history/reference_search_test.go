@@ -3,6 +3,7 @@ package history
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"math"
 	"testing"
 	"testing/synctest"
@@ -52,11 +53,15 @@ func (a *testArchive) findMatches(reader *Reader, id protocol.ChainID, from, to 
 }
 
 func TestSearchByReferenceAgreesWithAFullScan(t *testing.T) {
+	t.Parallel()
 	const batchCount = 4*partBatches + 2*windowBatches + 5
 	batches, references := generateOrderBatches(batchCount)
 	heights := rapid.OneOf(rapid.IntRange(1, batchCount), rapid.SampledFrom([]int{1, partBatches + 1, batchCount}))
+	original := newTestArchive(t, batches)
+	original.advanceIndex(allSteps)
 	rapid.Check(t, func(t *rapid.T) {
 		a := newTestArchive(t, batches)
+		a.store.parts = maps.Clone(original.store.parts)
 		a.advanceIndex(allSteps)
 		for range 4 {
 			if rapid.Bool().Draw(t, "damages") {
