@@ -54,7 +54,7 @@ The simulator has no history stores. An archive that lacks the last batches stan
 
 ## Size
 
-Measured with `wc -l`, without tests, at 0e0bb7a and at this entry's commit.
+Measured with `wc -l`, without tests, at 0e0bb7a and at this entry's first commit.
 
 | Part | Files, under `internal/` | Before | After |
 |---|---|---|---|

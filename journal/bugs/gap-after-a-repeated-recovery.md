@@ -20,3 +20,6 @@ gap beyond a pending cut. Its ends are then at least the first cut, which is con
 
 Tests: `TestArchiveUploadsNothingBeyondAPendingCut`, `TestRepeatedRecoveryAcceptsAGapBeyondTheAppliedCut`, and a new assertion in the test above.
 Measured with the 2 s before the kill: 8 of 8 runs passed, four at a time.
+
+A review found that one store's record could shorten the plan for all stores, and that its time spread to the others. A gap now counts only beyond every store's cut
+(`TestCutOfOneStoreShortensNoRecovery`), and a new cut replaces the earlier ones of its store, whatever their times.

@@ -301,8 +301,11 @@ func (r *Recovery) ListLastBatches() (batches []protocol.KnownBatch) {
 // objects to a directory of discarded objects, whose name it returns. No archive may be running. After an interruption, plan again.
 func (r *Recovery) Apply(ctx context.Context) (directory string, err error) {
 	directory = historystore.FormatDiscardedDirectory()
-	if err := historystore.SaveCut(ctx, r.stores, max(protocol.NewTimestamp(time.Now()), r.storedUntil+1), r.ListLastBatches()); err != nil {
-		return "", err
+	cutTime := max(protocol.NewTimestamp(time.Now()), r.storedUntil+1)
+	for _, store := range r.stores {
+		if err := store.SaveCut(ctx, cutTime, r.ListLastBatches(), directory); err != nil {
+			return "", err
+		}
 	}
 	// Unverifiable epoch objects move first: a repeated plan accepts them only while a valid batch follows its end.
 	for _, store := range r.stores {

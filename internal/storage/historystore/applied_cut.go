@@ -24,7 +24,7 @@ const (
 var errBeyondCut = errors.New("is beyond the cut of \"cairn archive recover --apply\"")
 
 // appliedCut records where a recovery has ended a store. It is pending for a history that has no batch from time on. Any history
-// that has such a batch is the one with which the network has continued. The record is unsigned, so it never hides a stored batch.
+// that has such a batch is the one with which the network has continued. The record is unsigned, so one store's affects no other store.
 type appliedCut struct {
 	// time is later than every batch that was certified before the recovery.
 	time protocol.Timestamp
@@ -36,26 +36,23 @@ func (c *appliedCut) getName() string {
 	return path.Join(cutsDirectory, fmt.Sprintf(cutNameFormat, c.time))
 }
 
-// SaveCut records in each of stores that it ends with batches, and reads the record back. The cut's time is
-// timestamp, or later than that of every earlier cut.
-func SaveCut(ctx context.Context, stores []*Store, timestamp protocol.Timestamp, batches []protocol.KnownBatch) error {
-	for _, store := range stores {
-		if earlier, err := store.findPendingCut(ctx, timestamp-1); earlier != nil {
-			timestamp = earlier.time + 1
-		} else if err != nil {
-			return err
-		}
-	}
+// SaveCut records that s ends with batches from timestamp on, and reads the record back. It moves the
+// earlier cuts to directory, so that a repeated recovery also corrects a clock that was ahead.
+func (s *Store) SaveCut(ctx context.Context, timestamp protocol.Timestamp, batches []protocol.KnownBatch, directory string) error {
 	cut := &appliedCut{time: timestamp}
-	for _, store := range stores {
-		if err := store.writeObject(ctx, cut.getName(), codec.AppendList([]byte(cutMagic), batches)); err != nil {
-			return err
-		}
-		if err := store.readCut(ctx, cut); err != nil {
-			return err
+	if err := s.writeObject(ctx, cut.getName(), codec.AppendList([]byte(cutMagic), batches)); err != nil {
+		return err
+	}
+	if err := s.readCut(ctx, cut); err != nil {
+		return err
+	}
+	names, err := s.listNames(ctx, cutsDirectory)
+	for index := 0; err == nil && index < len(names); index++ {
+		if name := path.Join(cutsDirectory, names[index]); name != cut.getName() {
+			err = s.moveObject(ctx, name, directory)
 		}
 	}
-	return nil
+	return err
 }
 
 // readCut sets cut.batches from the object of cut.time.
@@ -73,7 +70,7 @@ func (s *Store) readCut(ctx context.Context, cut *appliedCut) error {
 	return nil
 }
 
-// findPendingCut returns the latest cut of s if that is later than timestamp, and otherwise nil. An unreadable cut accompanies the error.
+// findPendingCut returns the latest cut of s if that is later than timestamp, and otherwise nil.
 func (s *Store) findPendingCut(ctx context.Context, timestamp protocol.Timestamp) (*appliedCut, error) {
 	names, err := s.listNames(ctx, cutsDirectory)
 	cut := &appliedCut{time: timestamp}
@@ -100,26 +97,26 @@ func (p *Partition) CheckAppliedCut(ctx context.Context, store *Store, batch pro
 	if err != nil || cut == nil || batch.Height <= cut.batches[batch.Partition].Height {
 		return err
 	}
-	return fmt.Errorf("batch %d of partition %d %w in %s, and is uploaded only if the network continues with it after %s: erase a disk from before that recovery",
+	return fmt.Errorf("batch %d of partition %d %w in %s, and is uploaded only if the network continues with it after %s: "+
+		"erase a disk from before that recovery, or delete that object if its time is wrong",
 		batch.Height, batch.Partition, errBeyondCut, store.FormatURL(cut.getName()), cut.time.Time().UTC().Format(time.RFC3339))
 }
 
-// FindContiguousEnd returns the height of end, the last stored batch of its partition, unless a gap separates it from a pending cut.
-// It then returns the height before that gap. An upload that was in flight during a recovery, or an archive of an earlier release, leaves one.
+// FindContiguousEnd returns the height of end, the last stored batch of its partition, unless every store has a pending cut and a gap separates end
+// from the highest. It then returns the height before that gap. An upload that was in flight during a recovery, or an archive of an earlier release, leaves one.
 func FindContiguousEnd(ctx context.Context, stores []*Store, end protocol.KnownBatch) (protocol.BatchHeight, error) {
-	latest := &appliedCut{time: end.Timestamp}
+	var height protocol.BatchHeight
 	for _, store := range stores {
-		if cut, err := store.findPendingCut(ctx, latest.time); err != nil && !errors.Is(err, ErrDamaged) {
+		switch cut, err := store.findPendingCut(ctx, end.Timestamp); {
+		case err != nil && !errors.Is(err, ErrDamaged):
 			return 0, err
-		} else if err == nil && cut != nil {
-			latest = cut
+		case err == nil && cut != nil:
+			height = max(height, cut.batches[end.Partition].Height)
+		default:
+			height = end.Height
 		}
 	}
-	if latest.batches == nil {
-		return end.Height, nil
-	}
-	reader := NewReader(stores, end.Partition)
-	for height := latest.batches[end.Partition].Height; height < end.Height; {
+	for reader := NewReader(stores, end.Partition); height < end.Height; {
 		segment, err := reader.ReadSegment(ctx, height+1)
 		if errors.Is(err, ErrNotStored) {
 			return height, nil

@@ -20,7 +20,7 @@ func TestArchiveUploadsNothingBeyondAPendingCut(t *testing.T) {
 		h.waitUntilConfirmed(running)
 
 		// The scrub of this archive finds the objects missing while they are being moved.
-		require.NoError(t, SaveCut(t.Context(), stores, h.tip.Timestamp+1, []protocol.KnownBatch{kept}))
+		require.NoError(t, stores[0].SaveCut(t.Context(), h.tip.Timestamp+1, []protocol.KnownBatch{kept}, "discarded"))
 		require.NoError(t, DiscardBatchesAfter(t.Context(), stores, 0, kept.Height, FormatDiscardedDirectory()))
 		h.deleteSegment(address, getSegmentHeights(0))
 		h.waitUntil(func() bool { return errors.Is(running.Err(), ErrNotStored) })
@@ -48,11 +48,32 @@ func TestLatestCutReplacesAnEarlierOneWithALaterClock(t *testing.T) {
 	t.Parallel()
 	h := newTestHistory(t, 1, 1)
 	stores := h.openStores("file://" + t.TempDir())
-	require.NoError(t, SaveCut(t.Context(), stores, 2000, []protocol.KnownBatch{{Height: 9}}))
-	require.NoError(t, SaveCut(t.Context(), stores, 1000, []protocol.KnownBatch{{Height: 5}}))
+	require.NoError(t, stores[0].SaveCut(t.Context(), 2000, []protocol.KnownBatch{{Height: 9}}, "discarded"))
+	require.NoError(t, stores[0].SaveCut(t.Context(), 1000, []protocol.KnownBatch{{Height: 5}}, "discarded"))
 
 	cut, err := stores[0].findPendingCut(t.Context(), 0)
 
 	require.NoError(t, err)
-	require.EqualValues(t, 5, cut.batches[0].Height)
+	require.Equal(t, &appliedCut{time: 1000, batches: []protocol.KnownBatch{{Height: 5}}}, cut)
+}
+
+func TestCutOfOneStoreShortensNoRecovery(t *testing.T) {
+	t.Parallel()
+	h, addresses := newTestHistory(t, 1, 5*batchesPerSegment+1), []string{"file://" + t.TempDir(), "file://" + t.TempDir()}
+	h.uploadAll(addresses...)
+	for _, address := range addresses {
+		h.deleteSegment(address, getSegmentHeights(1))
+	}
+	stores, end := h.openStores(addresses...), protocol.KnownBatch{Height: 5 * batchesPerSegment, Timestamp: h.tip.Timestamp}
+	for index, step := range []struct {
+		storeIndex                int
+		cutHeight, expectedHeight protocol.BatchHeight
+	}{{0, 0, end.Height}, {1, 3 * batchesPerSegment, end.Height}, {1, 1, batchesPerSegment}} {
+		require.NoError(t, stores[step.storeIndex].SaveCut(t.Context(), end.Timestamp+1, []protocol.KnownBatch{{Height: step.cutHeight}}, "discarded"))
+
+		height, err := FindContiguousEnd(t.Context(), stores, end)
+
+		require.NoError(t, err)
+		require.Equal(t, step.expectedHeight, height, "step %d", index)
+	}
 }
