@@ -31,3 +31,4 @@ Such a node casts no prepare vote, and a commit vote needs no check. If no lock 
 **The settlement figures do not show the gain**: in all three runs without shedding, the generator's VM stalled for seconds. Its bursts may also have lengthened their slowest batches.
 The default is 0.8 on the weaker evidence that the leader's own steps were a quarter shorter in both runs, and the median batch no longer. No run was valid.
 It has not been measured on one-core machines that host two nodes, where it also applies.
+The condition on the margin ignores the halves of a split header. If a half then lacks votes, one batch waits up to 80 ms, and its leader stops splitting for 3 s (reasoned in a review).

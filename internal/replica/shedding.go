@@ -27,11 +27,12 @@ func (s *checkShedder) shouldShed(parent *protocol.Header) bool {
 	}
 	epoch := config.Verifier.LatestEpoch()
 	self, isMember := epoch.FindMember(config.Signer.PublicKey())
-	// The members that lead no partition must reach the durability margin, which leaves a lock some slack.
-	if !isMember || parent.Epoch != epoch.Epoch || parent.Leadership.Active.Count()-config.HostedPartitionCount < epoch.Margin() {
+	tips := config.ListHostedTips()
+	// The members that lead none of the machine's partitions must reach the durability margin, which leaves a lock some slack.
+	if !isMember || parent.Epoch != epoch.Epoch || parent.Leadership.Active.Count()-max(config.HostedPartitionCount, len(tips)) < epoch.Margin() {
 		return false
 	}
-	return slices.ContainsFunc(config.ListHostedTips(), func(tip *protocol.Header) bool {
+	return slices.ContainsFunc(tips, func(tip *protocol.Header) bool {
 		return tip.Partition != config.Partition && tip.NextEpoch() == epoch.Epoch && tip.Leadership.Leader == self
 	})
 }

@@ -57,6 +57,20 @@ func TestVersion4SheddingVotersCheckSignaturesOnceTheLockIsLate(t *testing.T) {
 	require.Equal(t, timeoutCount, voter.machine.Status().Counters.Timeouts)
 }
 
+func TestVersion4VoterShedsNothingIfTheLeadersOfColocatedPartitionsAreNeeded(t *testing.T) {
+	_, voter, _ := launchSheddingCluster(t, 1, func(config *Config) { config.HostedPartitionCount = 1 })
+	parent := &voter.follower.applied.Header
+	require.True(t, voter.shedder.shouldShed(parent))
+
+	tips := voter.config.ListHostedTips()
+	for range 6 {
+		tips = append(tips, &protocol.Header{Partition: tips[len(tips)-1].Partition + 1})
+	}
+	voter.config.ListHostedTips = func() []*protocol.Header { return tips }
+
+	require.False(t, voter.shedder.shouldShed(parent))
+}
+
 func TestVersion4SheddingVotersCertifyNoForgedSignature(t *testing.T) {
 	var forger protocol.PublicKey
 	leader, _, _ := launchSheddingCluster(t, 12, func(config *Config) {
