@@ -39,10 +39,10 @@ H18 needs a restart that gives up the disk reserve.
 | Script | Cause | Fix | Before | After |
 |---|---|---|---|---|
 | M26: a restore of 100,000 chains with records within 128 MiB | Each chain had 410 bytes of details, and a second copy of its root in a map of the saver. | A chain with only records keeps 56 bytes, by slot. | Peak of 153 to 156 MiB | 132 to 133 |
-| | | The saver and the loader drop their copy. | | 113 to 123 (six restores) |
+| | | The saver and the loader drop their copy. | | 113 to 125 (nine restores) |
 | H23: admission after a payroll in each of 16 partitions, within 128 MiB | Reused buffers kept the size of the largest batch: about 20 MB in each partition. | The execution is freed 5 s after the last large batch, and an empty queue keeps 64 KiB. | About 360 MB live; refused after one payroll | 112 MB live |
 | | | The credit index shrinks, and each partition caches a quarter as many timestamps. | | All 16 admitted, at 107 to 116 MiB (two runs) |
-| M27: a cgo build within 256 MiB | The C allocator kept up to 2.2 times the block cache, where 1.5 was budgeted. | The budget is 2. | 261, 232 and 222 MiB | 222 (one run) |
+| M27: a cgo build within 256 MiB | The C allocator kept up to 2.2 times the block cache, where 1.5 was budgeted. | The budget is 2, of a cache that is a quarter smaller, since the Go heap of 128 MiB has nothing to spare. | 261, 232 and 222 MiB | 247, with a peak of 261. With up to 32 MiB more for the allocator above a limit of 128 MiB: 212 and 210, with peaks of 221. |
 
 The node of M26 still collects garbage almost continuously, because its 74 MB of live heap exceed the runtime's share of that limit.
 

@@ -54,6 +54,12 @@ const chunkMemoryDivisor = 128
 // cAllocatorPercent is the resident memory of the C allocator, with what it retains, in percent of the block cache.
 const cAllocatorPercent = 200
 
+// cBlockCachePercent replaces blockCachePercent with the C allocator, so that what it retains leaves the Go heap enough of a small limit.
+const cBlockCachePercent = 12
+
+// What the C allocator retains does not all scale with the cache, so it also gets a part of the limit above cMarginStartBytes.
+const cMarginStartBytes, cMarginDivisor, maxCMarginBytes = 128 << 20, 8, 32 << 20
+
 // fixedMemoryBytes is the part of memory_limit of which the page cache, which never shrinks, gets no share.
 const fixedMemoryBytes = 500 << 20
 
@@ -148,13 +154,18 @@ func ResolveTuning(configuration config.Node, partitionCount int) (Tuning, error
 	if coreCount == 1 {
 		tuning.Replica.Proposals.VoteTreeMinMembers = oneCoreVoteTreeMembers
 	}
-	tuning.Storage.BlockCacheBytes = min(tuning.Storage.BlockCacheBytes, int(blockCachePercent*(percentBytes-executableBytes/100)))
+	cachePercent := int64(blockCachePercent)
+	if storage.IsBlockCacheOutsideGoHeap {
+		cachePercent = cBlockCachePercent
+	}
+	tuning.Storage.BlockCacheBytes = min(tuning.Storage.BlockCacheBytes, int(cachePercent*(percentBytes-executableBytes/100)))
 	tuning.Storage.WriteBufferBytes = min(tuning.Storage.WriteBufferBytes, int(writeBufferPercent*percentBytes)/partitionCount)
 	tuning.Replica.StateSync.ChunkBytes = min(tuning.Replica.StateSync.ChunkBytes, int(configuration.MemoryLimit/chunkMemoryDivisor))
 	tuning.Replica.Delivery.MaxStalledEvents = uint64(stalledEventPercent*percentBytes) / stalledEventBytes / uint64(partitionCount)
 	tuning.Storage.PageCacheBytes = int(pageCachePercent * max(percentBytes-fixedMemoryBytes/100, 0))
 	if storage.IsBlockCacheOutsideGoHeap {
 		tuning.Runtime.GoMemoryBytes -= int64(tuning.Storage.BlockCacheBytes) * cAllocatorPercent / 100
+		tuning.Runtime.GoMemoryBytes -= min(max(int64(configuration.MemoryLimit)-cMarginStartBytes, 0)/cMarginDivisor, maxCMarginBytes)
 		tuning.Runtime.HugePageBytes = tuning.Runtime.GoMemoryBytes
 		tuning.Runtime.MaxLiveHeapBytes -= uint64(tuning.Storage.BlockCacheBytes)
 	}
