@@ -61,7 +61,7 @@ ten files that need only `cryptography`. Its TCP proxies were not ported: links 
 
 ## Runs
 
-All figures are measured, on one busy machine of 32 cores with the data in memory. A full run injects each fault once, takes 90 to 190 s, and records 19,000 to 53,000 submissions and 13,000 to 28,000 reads.
+All figures are measured, on one busy machine of 32 cores with the data in memory. A full run injects each fault once, takes 90 to 190 s, and records 19,000 to 53,000 submissions and 12,000 to 28,000 reads.
 *Small* has 4 validators, *sharded* 4 of two nodes, and *seven* 7 with two faults at once. Each has two archives.
 
 | Commit | Seeds | Networks and options | Result |
@@ -77,6 +77,9 @@ All figures are measured, on one busy machine of 32 cores with the data in memor
 | 7d8c8527 | 130, 132 | Two history stores with a cache of 1 MB; ten validators | The same violation, and no other |
 | 7d8c8527 | 131, 133 | Sharded: 20 pauses, cuts and slow disks; 42 mass wipes, restarts and changes of nodes | Passed |
 | c0f75e83 | 140 to 145 | Each topology, after the fix; two with the upgrade | Passed |
+| 48577748 | 150 to 154 | Each topology, with the check of denials; three with the upgrade | Passed |
+| 68becb50 | 160 to 162 | Small and sharded; one with the upgrade | Passed |
+| 82eaa296 | 170 to 180 | Five full runs of all topologies, and the upgrade during six more faults | Passed |
 
 ### The violation
 
@@ -107,6 +110,6 @@ Forty VMs of 4 cores, 250,000 chains in 6 partitions, 2 GB of records, commit 64
 |---|---|---|
 | F1 | With delivery held, one chain sends 4,000 payments to 900 chains in 40 blocks, and is checkpointed. Then 26 validators are wiped, and then the other 14. | Ready after 12.4 and 10.0 s. Each had rebuilt 4,000 messages, and none had the sending batches. After the release, without other traffic, each payment was credited once and in order. |
 | F2 | At 30,000 payments/s, a file fills one validator's disk for 20 s. The node is restarted 10 s later. | It stopped all its chains, refused 200 of 200 reads, and was ready 5.8 s after the restart. All 2.7 million payments were credited, and every balance matched them. The p99 was 301 ms. |
-| Power loss | At 30,000 payments/s, every validator's machine loses its power and its unsynced writes. | All were ready 4.2 s after the last start. All 2.1 million payments were credited, 858,616 of them confirmed before the loss, and every balance matched them. The slowest took 15.9 s. |
+| Power loss | At 30,000 payments/s, every validator's machine loses its power, and its data directory its unsynced writes. `launched/` was on a disk that keeps them. | All were ready 4.2 s after the last start. All 2.1 million payments were credited, 858,616 of them confirmed before the loss, and every balance matched them. The slowest took 15.9 s. |
 
 F3 is `bench rejoin --joiners 30`, whose figures are in [Performance](../docs/performance.md).
