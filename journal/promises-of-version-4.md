@@ -79,7 +79,7 @@ All figures are measured, on one busy machine of 32 cores with the data in memor
 | c0f75e83 | 140 to 145 | Each topology, after the fix; two with the upgrade | Passed |
 | 48577748 | 150 to 154 | Each topology, with the check of denials; three with the upgrade | Passed |
 | 68becb50 | 160 to 162 | Small and sharded; one with the upgrade | Passed |
-| 82eaa296 | 170 to 180 | Five full runs of all topologies, and the upgrade during six more faults | Passed |
+| 82eaa296 | 170 to 184 | Nine full runs of all topologies, and the upgrade during six more faults | Passed |
 
 ### The violation
 
