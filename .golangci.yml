@@ -106,21 +106,21 @@ linters:
           deny:
             - *other-packages
         operator-formats:
-          files: ["**/internal/{clientlib/apitls,fault,lab/loadhistory,node/access,node/admin,node/budget,node/config,node/health,node/resources,node/trace,ops/netdir,ops/table}/*.go", "!$test"]
+          files: ["**/internal/{clientlib/apitls,fault,ops/loadhistory,ops/access,ops/admin,node/budget,ops/config,ops/health,node/resources,ops/trace,ops/netdir,ops/table}/*.go", "!$test"]
           list-mode: lax
           allow:
             - github.com/corvane-pay/cairn/internal/protocol
             - github.com/corvane-pay/cairn/internal/cputime$
-            - github.com/corvane-pay/cairn/internal/node/health$
+            - github.com/corvane-pay/cairn/internal/ops/health$
             - github.com/corvane-pay/cairn/proto/cairn/v1$
-            - github.com/corvane-pay/cairn/internal/node/access$
+            - github.com/corvane-pay/cairn/internal/ops/access$
             - github.com/corvane-pay/cairn/internal/clientlib/apitls$
-            - github.com/corvane-pay/cairn/internal/node/config$
+            - github.com/corvane-pay/cairn/internal/ops/config$
             - github.com/corvane-pay/cairn/internal/fault$
           deny:
             - *other-packages
         storage-and-transport:
-          files: ["**/internal/{ledger/genesis,peer,storage,storage/columnzip,storage/history,storage/historystore}/*.go", "!$test"]
+          files: ["**/internal/{genesis,peer,storage,storage/columnzip,storage/history,storage/historystore}/*.go", "!$test"]
           list-mode: lax
           allow:
             - github.com/corvane-pay/cairn/internal/ledger/v4/
@@ -136,7 +136,7 @@ linters:
           deny:
             - *other-packages
         replica-components:
-          files: ["**/internal/{ledger,replica/delivery,replica/sources,replica/statesync}/*.go", "!$test"]
+          files: ["**/internal/{replica/ledger,replica/delivery,replica/sources,replica/statesync}/*.go", "!$test"]
           list-mode: lax
           allow:
             - github.com/corvane-pay/cairn/internal/protocol
@@ -165,7 +165,7 @@ linters:
           deny:
             - *other-packages
         engines:
-          files: ["**/internal/engine/*/**.go", "!$test"]
+          files: ["**/internal/replica/engines/*/**.go", "!$test"]
           list-mode: lax
           allow:
             - github.com/corvane-pay/cairn/internal/storage/savepoint$
@@ -173,7 +173,10 @@ linters:
             - github.com/corvane-pay/cairn/internal/multihash$
             - github.com/corvane-pay/cairn/internal/fault$
             - github.com/corvane-pay/cairn/internal/ledger
-            - github.com/corvane-pay/cairn/internal/engine
+            - github.com/corvane-pay/cairn/internal/genesis$
+            - github.com/corvane-pay/cairn/internal/replica/ledger$
+            - github.com/corvane-pay/cairn/internal/engine$
+            - github.com/corvane-pay/cairn/internal/replica/engines/
             - github.com/corvane-pay/cairn/internal/protocol
             - github.com/corvane-pay/cairn/internal/eventloop$
             - github.com/corvane-pay/cairn/internal/peer$
@@ -189,7 +192,7 @@ linters:
           allow:
             - github.com/corvane-pay/cairn/internal/protocol
             - github.com/corvane-pay/cairn/internal/engine$
-            - github.com/corvane-pay/cairn/internal/engine/versions$
+            - github.com/corvane-pay/cairn/internal/replica/engines/versions$
             - github.com/corvane-pay/cairn/internal/recovery$
             - github.com/corvane-pay/cairn/internal/replica/timing$
             - github.com/corvane-pay/cairn/internal/replica/consensus$
@@ -228,12 +231,12 @@ linters:
           allow:
             - github.com/corvane-pay/cairn/internal/protocol
             - github.com/corvane-pay/cairn/internal/recovery$
-            - github.com/corvane-pay/cairn/internal/node/health$
-            - github.com/corvane-pay/cairn/internal/node/access$
+            - github.com/corvane-pay/cairn/internal/ops/health$
+            - github.com/corvane-pay/cairn/internal/ops/access$
             - github.com/corvane-pay/cairn/client$
             - github.com/corvane-pay/cairn/internal/clientlib/apiconv$
             - github.com/corvane-pay/cairn/internal/async$
-            - github.com/corvane-pay/cairn/internal/node/config$
+            - github.com/corvane-pay/cairn/internal/ops/config$
             - github.com/corvane-pay/cairn/internal/ops/netdir$
             - github.com/corvane-pay/cairn/internal/ops/netstatus$
             - github.com/corvane-pay/cairn/proto/cairn/v1$
@@ -245,9 +248,9 @@ linters:
           allow:
             - github.com/corvane-pay/cairn/internal/protocol
             - github.com/corvane-pay/cairn/internal/engine$
-            - github.com/corvane-pay/cairn/internal/engine/versions$
+            - github.com/corvane-pay/cairn/internal/replica/engines/versions$
             - github.com/corvane-pay/cairn/internal/replica/timing$
-            - github.com/corvane-pay/cairn/internal/node/access$
+            - github.com/corvane-pay/cairn/internal/ops/access$
             - github.com/corvane-pay/cairn/internal/clientlib/apitls$
             - github.com/corvane-pay/cairn/internal/node/budget$
             - github.com/corvane-pay/cairn/internal/clientlib/apiconv$
@@ -268,25 +271,25 @@ linters:
           allow:
             - github.com/corvane-pay/cairn/internal/protocol
             - github.com/corvane-pay/cairn/internal/engine$
-            - github.com/corvane-pay/cairn/internal/engine/versions$
+            - github.com/corvane-pay/cairn/internal/replica/engines/versions$
             - github.com/corvane-pay/cairn/internal/node/resources$
             - github.com/corvane-pay/cairn/internal/replica/timing$
-            - github.com/corvane-pay/cairn/internal/node/health$
+            - github.com/corvane-pay/cairn/internal/ops/health$
             - github.com/corvane-pay/cairn/internal/ops/maintenance$
             - github.com/corvane-pay/cairn/proto/cairn/v1$
-            - github.com/corvane-pay/cairn/internal/node/access$
+            - github.com/corvane-pay/cairn/internal/ops/access$
             - github.com/corvane-pay/cairn/internal/clientlib/apitls$
             - github.com/corvane-pay/cairn/internal/node/budget$
             - github.com/corvane-pay/cairn/client$
-            - github.com/corvane-pay/cairn/internal/node/admin$
+            - github.com/corvane-pay/cairn/internal/ops/admin$
             - github.com/corvane-pay/cairn/internal/node/api$
             - github.com/corvane-pay/cairn/internal/async$
             - github.com/corvane-pay/cairn/internal/ledger/chain$
-            - github.com/corvane-pay/cairn/internal/node/config$
+            - github.com/corvane-pay/cairn/internal/ops/config$
             - github.com/corvane-pay/cairn/internal/replica/consensus$
             - github.com/corvane-pay/cairn/internal/eventloop$
             - github.com/corvane-pay/cairn/internal/fault$
-            - github.com/corvane-pay/cairn/internal/ledger/genesis$
+            - github.com/corvane-pay/cairn/internal/genesis$
             - github.com/corvane-pay/cairn/internal/node/clock$
             - github.com/corvane-pay/cairn/internal/cputime$
             - github.com/corvane-pay/cairn/internal/node/host$
@@ -299,7 +302,7 @@ linters:
             - github.com/corvane-pay/cairn/internal/replica$
             - github.com/corvane-pay/cairn/internal/replica/statesync$
             - github.com/corvane-pay/cairn/internal/storage$
-            - github.com/corvane-pay/cairn/internal/node/trace$
+            - github.com/corvane-pay/cairn/internal/ops/trace$
             - github.com/corvane-pay/cairn/internal/version$
             - github.com/corvane-pay/cairn/internal/ops/web$
             - github.com/corvane-pay/cairn/internal/ops/offline$
@@ -314,8 +317,8 @@ linters:
             - github.com/corvane-pay/cairn/internal/protocol/codec$
             - github.com/corvane-pay/cairn/client$
             - github.com/corvane-pay/cairn/internal/async$
-            - github.com/corvane-pay/cairn/internal/ledger/genesis$
-            - github.com/corvane-pay/cairn/internal/lab/loadhistory$
+            - github.com/corvane-pay/cairn/internal/genesis$
+            - github.com/corvane-pay/cairn/internal/ops/loadhistory$
             - github.com/corvane-pay/cairn/internal/ops/netclient$
             - github.com/corvane-pay/cairn/internal/ops/netdir$
             - github.com/corvane-pay/cairn/internal/clientlib/nodepool$
@@ -323,15 +326,15 @@ linters:
             - github.com/corvane-pay/cairn/internal/protocol/accumulator$
             - github.com/corvane-pay/cairn/internal/protocol/merkle$
             - github.com/corvane-pay/cairn/internal/protocol/v4$
-            - github.com/corvane-pay/cairn/internal/node/trace$
+            - github.com/corvane-pay/cairn/internal/ops/trace$
             - github.com/corvane-pay/cairn/proto/cairn/v1$
           deny:
             - pkg: github.com/corvane-pay/cairn
               desc: the audit shares no execution code with the node
         tools:
-          files: ["**/internal/{lab/bench,lab/breakdown,lab/demo,lab/loadgen,lab/localnet,lab/sim,lab/testnet,lab/voterbench,ops/deploy,ops/doctor}/*.go", "!$test"]
+          files: ["**/internal/{lab/bench,lab/breakdown,lab/demo,lab/loadgen,lab/localnet,lab/sim,lab/testnet,lab/voterbench,lab/deploy,cli/doctor}/*.go", "!$test"]
           deny:
-            - pkg: github.com/corvane-pay/cairn/internal/ops/cli
+            - pkg: github.com/corvane-pay/cairn/internal/cli$
             - pkg: github.com/corvane-pay/cairn/test
         tests-of-formats:
           files: ["**/internal/{protocol,protocol/codec,protocol/merkle}/*_test.go"]
@@ -341,7 +344,7 @@ linters:
           deny:
             - *other-packages
         tests-below-api:
-          files: ["**/internal/{fault,ledger,ledger/chain,ledger/genesis,eventloop,peer,replica,replica/consensus,replica/delivery,replica/statesync,storage,storage/history,storage/historystore}/*_test.go"]
+          files: ["**/internal/{fault,replica/ledger,ledger/chain,genesis,eventloop,peer,replica,replica/consensus,replica/delivery,replica/statesync,storage,storage/history,storage/historystore}/*_test.go"]
           deny:
             - pkg: github.com/corvane-pay/cairn/client
             - pkg: github.com/corvane-pay/cairn/internal/clientlib/
@@ -349,7 +352,7 @@ linters:
             - pkg: github.com/corvane-pay/cairn/internal/node$
             - pkg: github.com/corvane-pay/cairn/proto/
         tests-below-replica:
-          files: ["**/internal/{fault,ledger,ledger/chain,ledger/genesis,eventloop,peer,replica/consensus,replica/delivery,replica/statesync,storage,storage/history,storage/historystore}/*_test.go"]
+          files: ["**/internal/{fault,replica/ledger,ledger/chain,genesis,eventloop,peer,replica/consensus,replica/delivery,replica/statesync,storage,storage/history,storage/historystore}/*_test.go"]
           deny:
             - pkg: github.com/corvane-pay/cairn/internal/replica$
         unassigned:
@@ -362,19 +365,19 @@ linters:
             - "!**/internal/ledger/convert/*.go"
             - "!**/internal/storage/savepoint/*.go"
             - "!**/internal/{ledger/chain,replica/consensus}/*.go"
-            - "!**/internal/{clientlib/apitls,fault,lab/loadhistory,node/access,node/admin,node/budget,node/config,node/health,node/resources,node/trace,ops/netdir,ops/table}/*.go"
-            - "!**/internal/{ledger/genesis,peer,storage,storage/columnzip,storage/history,storage/historystore}/*.go"
-            - "!**/internal/{ledger,replica/delivery,replica/sources,replica/statesync}/*.go"
+            - "!**/internal/{clientlib/apitls,fault,ops/loadhistory,ops/access,ops/admin,node/budget,ops/config,ops/health,node/resources,ops/trace,ops/netdir,ops/table}/*.go"
+            - "!**/internal/{genesis,peer,storage,storage/columnzip,storage/history,storage/historystore}/*.go"
+            - "!**/internal/{replica/ledger,replica/delivery,replica/sources,replica/statesync}/*.go"
             - "!**/internal/replica/streaming/*.go"
-            - "!**/internal/engine/*/**.go"
+            - "!**/internal/replica/engines/*/**.go"
             - "!**/internal/{replica,replica/batchlog,replica/catchup,replica/drafts,replica/mempool,replica/proposer}/*.go"
             - "!**/internal/{clientlib/apiconv,clientlib/nodepool,clientlib/receipt}/*.go"
             - "!**/internal/{ops/governance,ops/maintenance,ops/netclient,ops/netstatus,ops/web}/*.go"
             - "!**/internal/node/api/*.go"
             - "!**/internal/{node,node/host,ops/offline}/*.go"
             - "!**/internal/ops/audit/*.go"
-            - "!**/internal/{lab/bench,lab/breakdown,lab/demo,lab/loadgen,lab/localnet,lab/sim,lab/testnet,lab/voterbench,ops/deploy,ops/doctor}/*.go"
-            - "!**/internal/{ops/cli,ops/cli/docgen}/*.go"
+            - "!**/internal/{lab/bench,lab/breakdown,lab/demo,lab/loadgen,lab/localnet,lab/sim,lab/testnet,lab/voterbench,lab/deploy,cli/doctor}/*.go"
+            - "!**/internal/{cli,cli/docgen}/*.go"
           deny:
             - pkg: github.com/corvane-pay/cairn
               desc: add the importing package to a layer in .golangci.yml

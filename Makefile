@@ -84,7 +84,7 @@ model:
 
 generate:
 	proto/generate.sh
-	$(GO) run ./internal/ops/cli/docgen > docs/reference/cli.md
+	$(GO) run ./internal/cli/docgen > docs/reference/cli.md
 
 clean:
 	rm -rf bin dist

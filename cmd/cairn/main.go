@@ -7,7 +7,7 @@ import (
 	"os/signal"
 	"syscall"
 
-	"github.com/corvane-pay/cairn/internal/ops/cli"
+	"github.com/corvane-pay/cairn/internal/cli"
 )
 
 func main() {

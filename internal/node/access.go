@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apitls"
-	"github.com/corvane-pay/cairn/internal/node/access"
-	"github.com/corvane-pay/cairn/internal/node/admin"
 	"github.com/corvane-pay/cairn/internal/node/budget"
+	"github.com/corvane-pay/cairn/internal/ops/access"
+	"github.com/corvane-pay/cairn/internal/ops/admin"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 

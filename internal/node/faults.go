@@ -7,8 +7,8 @@ import (
 	"math/rand/v2"
 
 	"github.com/corvane-pay/cairn/internal/fault"
-	"github.com/corvane-pay/cairn/internal/node/admin"
-	"github.com/corvane-pay/cairn/internal/node/config"
+	"github.com/corvane-pay/cairn/internal/ops/admin"
+	"github.com/corvane-pay/cairn/internal/ops/config"
 )
 
 func (n *node) loadFaults() error {

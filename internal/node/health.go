@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/corvane-pay/cairn/internal/node/health"
+	"github.com/corvane-pay/cairn/internal/ops/health"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/eventloop"
-	"github.com/corvane-pay/cairn/internal/ledger/genesis"
+	"github.com/corvane-pay/cairn/internal/genesis"
 	"github.com/corvane-pay/cairn/internal/node/host"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
 	"github.com/corvane-pay/cairn/internal/peer"

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/corvane-pay/cairn/internal/node/health"
+	"github.com/corvane-pay/cairn/internal/ops/health"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 

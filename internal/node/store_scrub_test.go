@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
-	"github.com/corvane-pay/cairn/internal/ledger"
+	"github.com/corvane-pay/cairn/internal/replica/ledger"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/corvane-pay/cairn/internal/node/config"
+	"github.com/corvane-pay/cairn/internal/ops/config"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
 )
 

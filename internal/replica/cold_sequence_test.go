@@ -6,11 +6,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	v3 "github.com/corvane-pay/cairn/internal/engine/v3"
-	"github.com/corvane-pay/cairn/internal/ledger"
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
+	v3 "github.com/corvane-pay/cairn/internal/replica/engines/v3"
+	"github.com/corvane-pay/cairn/internal/replica/ledger"
 )
 
 // buildBatchWithColdSequence returns a node and its next batch, in which the second payment of a

@@ -7,9 +7,9 @@ import (
 	"slices"
 
 	"github.com/corvane-pay/cairn/internal/engine"
-	"github.com/corvane-pay/cairn/internal/engine/versions"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/batchlog"
+	"github.com/corvane-pay/cairn/internal/replica/engines/versions"
 )
 
 // statementState is how far a replica has applied the resume statements of its verifier.

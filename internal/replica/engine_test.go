@@ -4,10 +4,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/engine"
-	v3 "github.com/corvane-pay/cairn/internal/engine/v3"
-	"github.com/corvane-pay/cairn/internal/ledger"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/formats"
+	v3 "github.com/corvane-pay/cairn/internal/replica/engines/v3"
+	"github.com/corvane-pay/cairn/internal/replica/ledger"
 )
 
 // getLedger returns the open ledger of a node that runs protocol version 1, 2 or 3.

@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/corvane-pay/cairn/internal/engine/versions"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/batchlog"
 	"github.com/corvane-pay/cairn/internal/replica/catchup"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
+	"github.com/corvane-pay/cairn/internal/replica/engines/versions"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 

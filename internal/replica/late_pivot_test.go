@@ -9,12 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/engine"
-	v3 "github.com/corvane-pay/cairn/internal/engine/v3"
-	"github.com/corvane-pay/cairn/internal/engine/versions"
+	"github.com/corvane-pay/cairn/internal/genesis"
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
-	"github.com/corvane-pay/cairn/internal/ledger/genesis"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
+	v3 "github.com/corvane-pay/cairn/internal/replica/engines/v3"
+	"github.com/corvane-pay/cairn/internal/replica/engines/versions"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 

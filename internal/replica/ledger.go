@@ -5,10 +5,10 @@ import (
 	"fmt"
 
 	"github.com/corvane-pay/cairn/internal/engine"
-	"github.com/corvane-pay/cairn/internal/engine/versions"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
 	"github.com/corvane-pay/cairn/internal/replica/drafts"
+	"github.com/corvane-pay/cairn/internal/replica/engines/versions"
 )
 
 // openLedger opens the store's latest savepoint, which must exist, and starts to apply the log.

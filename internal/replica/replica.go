@@ -5,11 +5,11 @@ import (
 	"sync/atomic"
 
 	"github.com/corvane-pay/cairn/internal/engine"
-	"github.com/corvane-pay/cairn/internal/engine/versions"
 	"github.com/corvane-pay/cairn/internal/eventloop"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/batchlog"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
+	"github.com/corvane-pay/cairn/internal/replica/engines/versions"
 	"github.com/corvane-pay/cairn/internal/replica/mempool"
 	"github.com/corvane-pay/cairn/internal/replica/proposer"
 	"github.com/corvane-pay/cairn/internal/replica/timing"

@@ -7,9 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	v3 "github.com/corvane-pay/cairn/internal/engine/v3"
 	"github.com/corvane-pay/cairn/internal/eventloop"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	v3 "github.com/corvane-pay/cairn/internal/replica/engines/v3"
 )
 
 // holdingLoop keeps offloaded work instead of running it.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-pay/cairn/internal/ledger"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica/ledger"
 )
 
 func TestUncoveredChangeAgesWhileCertifiedTimeIsAhead(t *testing.T) {

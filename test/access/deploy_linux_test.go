@@ -11,11 +11,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/lab/deploy"
 	"github.com/corvane-pay/cairn/internal/lab/localnet"
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
-	"github.com/corvane-pay/cairn/internal/node/admin"
-	"github.com/corvane-pay/cairn/internal/node/config"
-	"github.com/corvane-pay/cairn/internal/ops/deploy"
+	"github.com/corvane-pay/cairn/internal/ops/admin"
+	"github.com/corvane-pay/cairn/internal/ops/config"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
 	"github.com/corvane-pay/cairn/test/harness"
 )

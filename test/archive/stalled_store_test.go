@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
-	"github.com/corvane-pay/cairn/internal/node/config"
+	"github.com/corvane-pay/cairn/internal/ops/config"
 	"github.com/corvane-pay/cairn/test/harness"
 )
 

@@ -21,7 +21,7 @@ const defectVariable = "MUTATION_TEST_DEFECT"
 type mutation struct{ defect, directory, anchor, statements string }
 
 var defectMutations = []mutation{
-	{"no records", "internal/engine/v4/rejoin", `\) planUnits\(.*\{`, `return nil`},
+	{"no records", "internal/replica/engines/v4/rejoin", `\) planUnits\(.*\{`, `return nil`},
 	{"early credit", "internal/node/api", `\) addWaiters\(.*\{`, `
 		for _, waiter := range waiters { waiter.resolve(&cairnv1.CreditResult{Status: cairnv1.Status_STATUS_CREDITED}) }
 		return`},

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-pay/cairn/internal/ops/cli"
+	"github.com/corvane-pay/cairn/internal/cli"
 	"github.com/corvane-pay/cairn/test/harness"
 )
 

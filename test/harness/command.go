@@ -4,7 +4,7 @@ import (
 	"context"
 	"strings"
 
-	"github.com/corvane-pay/cairn/internal/ops/cli"
+	"github.com/corvane-pay/cairn/internal/cli"
 )
 
 // RunCommand runs a cairn command in the test's process.

@@ -4,7 +4,7 @@ const (
 	replicaDirectory   = "internal/replica"
 	consensusDirectory = "internal/replica/consensus"
 	deliveryDirectory  = "internal/replica/delivery"
-	ledgerDirectory    = "internal/ledger"
+	ledgerDirectory    = "internal/replica/ledger"
 	chainDirectory     = "internal/ledger/chain"
 	merkleDirectory    = "internal/protocol/merkle"
 	promisesDirectory  = "test/promises"

@@ -18,7 +18,7 @@ var version4Mutations = []mutation{
 	},
 	{
 		"a chain of version 4 continues after a failed save",
-		Substitution{"internal/engine/v4", `s\.state\.disableChain\(failure\.chain, engine\.StateStopped, failure\.err\)`, `_ = failure`},
+		Substitution{"internal/replica/engines/v4", `s\.state\.disableChain\(failure\.chain, engine\.StateStopped, failure\.err\)`, `_ = failure`},
 		replicaDirectory, "TestVersion4ReplaysAnUnsavedChainWithItsUndeliveredPayments", `no stopped chain`,
 	},
 	{
@@ -28,12 +28,12 @@ var version4Mutations = []mutation{
 	},
 	{
 		"a rebuilt batch needs no evidence",
-		Substitution{"internal/engine/v4", `return r\.executor\.verifyEvidence\(.*\)`, `return nil, nil`},
+		Substitution{"internal/replica/engines/v4", `return r\.executor\.verifyEvidence\(.*\)`, `return nil, nil`},
 		simulatorDirectory, "TestForgedBatchOfVersion4IsNeverCertified/raised_amount_in_a_draft", `suspends although no batch was lost|P1`,
 	},
 	{
 		"a rebuilt batch stands for any header",
-		Substitution{"internal/engine/v4", `return expected == \*header`, `return true`},
+		Substitution{"internal/replica/engines/v4", `return expected == \*header`, `return true`},
 		simulatorDirectory, "TestForgedBatchOfVersion4IsNeverCertified/derived_field_in_a_draft", `stopped partition|P2`,
 	},
 	{

@@ -12,9 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/lab/deploy"
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
-	"github.com/corvane-pay/cairn/internal/node/config"
-	"github.com/corvane-pay/cairn/internal/ops/deploy"
+	"github.com/corvane-pay/cairn/internal/ops/config"
 )
 
 // startSupervisor runs "deploy run" for host until the end of the test.

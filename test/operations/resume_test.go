@@ -11,7 +11,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/fault"
 	"github.com/corvane-pay/cairn/internal/lab/localnet"
-	"github.com/corvane-pay/cairn/internal/node/admin"
+	"github.com/corvane-pay/cairn/internal/ops/admin"
 	"github.com/corvane-pay/cairn/test/harness"
 )
 

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-pay/cairn/internal/ops/cli"
+	"github.com/corvane-pay/cairn/internal/cli"
 	"github.com/corvane-pay/cairn/test/harness"
 )
 

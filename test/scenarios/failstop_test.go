@@ -18,9 +18,9 @@ import (
 	"github.com/corvane-pay/cairn/internal/fault"
 	"github.com/corvane-pay/cairn/internal/lab/localnet"
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
-	"github.com/corvane-pay/cairn/internal/ledger"
 	"github.com/corvane-pay/cairn/internal/node"
-	"github.com/corvane-pay/cairn/internal/node/trace"
+	"github.com/corvane-pay/cairn/internal/ops/trace"
+	"github.com/corvane-pay/cairn/internal/replica/ledger"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 

@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/corvane-pay/cairn/internal/lab/deploy"
 	"github.com/corvane-pay/cairn/internal/lab/localnet"
-	"github.com/corvane-pay/cairn/internal/ops/deploy"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
 )
 

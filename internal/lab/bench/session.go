@@ -14,10 +14,10 @@ import (
 
 	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/lab/breakdown"
+	"github.com/corvane-pay/cairn/internal/lab/deploy"
 	"github.com/corvane-pay/cairn/internal/lab/loadgen"
-	"github.com/corvane-pay/cairn/internal/lab/loadhistory"
 	"github.com/corvane-pay/cairn/internal/lab/localnet"
-	"github.com/corvane-pay/cairn/internal/ops/deploy"
+	"github.com/corvane-pay/cairn/internal/ops/loadhistory"
 	"github.com/corvane-pay/cairn/internal/ops/netclient"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
 )

@@ -11,8 +11,8 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/lab/breakdown"
+	"github.com/corvane-pay/cairn/internal/lab/deploy"
 	"github.com/corvane-pay/cairn/internal/lab/loadgen"
-	"github.com/corvane-pay/cairn/internal/ops/deploy"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
 )
 

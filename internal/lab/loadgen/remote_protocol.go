@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/client"
-	"github.com/corvane-pay/cairn/internal/lab/loadhistory"
+	"github.com/corvane-pay/cairn/internal/ops/loadhistory"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 

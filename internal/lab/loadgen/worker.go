@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/corvane-pay/cairn/internal/lab/loadhistory"
+	"github.com/corvane-pay/cairn/internal/ops/loadhistory"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/fault"
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
-	"github.com/corvane-pay/cairn/internal/node/config"
+	"github.com/corvane-pay/cairn/internal/ops/config"
 )
 
 // Start starts those of nodes that are not running. It does not wait for readiness.

@@ -10,7 +10,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/fault"
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
-	"github.com/corvane-pay/cairn/internal/node/config"
+	"github.com/corvane-pay/cairn/internal/ops/config"
 )
 
 // UpdateFaults calls change, concurrently, on the fault settings of each node. It

@@ -14,8 +14,8 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/fault"
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
-	"github.com/corvane-pay/cairn/internal/node/admin"
-	"github.com/corvane-pay/cairn/internal/node/config"
+	"github.com/corvane-pay/cairn/internal/ops/admin"
+	"github.com/corvane-pay/cairn/internal/ops/config"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )

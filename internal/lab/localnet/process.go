@@ -15,8 +15,8 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/async"
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
-	"github.com/corvane-pay/cairn/internal/node/admin"
-	"github.com/corvane-pay/cairn/internal/node/config"
+	"github.com/corvane-pay/cairn/internal/ops/admin"
+	"github.com/corvane-pay/cairn/internal/ops/config"
 )
 
 // The files that localnet adds to a node's directory.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/internal/async"
-	"github.com/corvane-pay/cairn/internal/node/admin"
+	"github.com/corvane-pay/cairn/internal/ops/admin"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 

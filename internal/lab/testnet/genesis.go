@@ -10,12 +10,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/corvane-pay/cairn/internal/engine/versions"
+	"github.com/corvane-pay/cairn/internal/genesis"
 	"github.com/corvane-pay/cairn/internal/lab/loadgen"
-	"github.com/corvane-pay/cairn/internal/ledger/genesis"
-	"github.com/corvane-pay/cairn/internal/node/config"
+	"github.com/corvane-pay/cairn/internal/ops/config"
 	"github.com/corvane-pay/cairn/internal/ops/netdir"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica/engines/versions"
 )
 
 const (

@@ -11,9 +11,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/corvane-pay/cairn/internal/fault"
+	"github.com/corvane-pay/cairn/internal/lab/deploy"
 	"github.com/corvane-pay/cairn/internal/lab/localnet"
-	"github.com/corvane-pay/cairn/internal/node/config"
-	"github.com/corvane-pay/cairn/internal/ops/deploy"
+	"github.com/corvane-pay/cairn/internal/ops/config"
 	"github.com/corvane-pay/cairn/internal/replica"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"

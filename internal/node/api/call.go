@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/corvane-pay/cairn/internal/node/access"
 	"github.com/corvane-pay/cairn/internal/node/budget"
+	"github.com/corvane-pay/cairn/internal/ops/access"
 )
 
 // call is what the gate and the interceptor know about one HTTP request.

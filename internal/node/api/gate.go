@@ -9,8 +9,8 @@ import (
 
 	"connectrpc.com/connect"
 
-	"github.com/corvane-pay/cairn/internal/node/access"
 	"github.com/corvane-pay/cairn/internal/node/budget"
+	"github.com/corvane-pay/cairn/internal/ops/access"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 

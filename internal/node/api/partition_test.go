@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	v3 "github.com/corvane-pay/cairn/internal/engine/v3"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	v3 "github.com/corvane-pay/cairn/internal/replica/engines/v3"
 	"github.com/corvane-pay/cairn/internal/storage"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )

@@ -3,7 +3,7 @@ package api
 import (
 	"fmt"
 
-	"github.com/corvane-pay/cairn/internal/node/access"
+	"github.com/corvane-pay/cairn/internal/ops/access"
 	"github.com/corvane-pay/cairn/internal/protocol/formats"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )

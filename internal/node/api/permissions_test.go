@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-pay/cairn/internal/node/access"
+	"github.com/corvane-pay/cairn/internal/ops/access"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 

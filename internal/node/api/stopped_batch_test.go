@@ -6,9 +6,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/engine"
-	v3 "github.com/corvane-pay/cairn/internal/engine/v3"
 	"github.com/corvane-pay/cairn/internal/fault"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	v3 "github.com/corvane-pay/cairn/internal/replica/engines/v3"
 )
 
 func TestBatchWithACheckpointOfAStoppedChainIsRefused(t *testing.T) {

@@ -10,10 +10,10 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
-	v3 "github.com/corvane-pay/cairn/internal/engine/v3"
 	"github.com/corvane-pay/cairn/internal/ledger/chain"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
+	v3 "github.com/corvane-pay/cairn/internal/replica/engines/v3"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 

@@ -16,10 +16,10 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/engine"
-	v3 "github.com/corvane-pay/cairn/internal/engine/v3"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/formats"
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
+	v3 "github.com/corvane-pay/cairn/internal/replica/engines/v3"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 

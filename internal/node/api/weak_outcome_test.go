@@ -8,11 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/engine"
-	v3 "github.com/corvane-pay/cairn/internal/engine/v3"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
 	"github.com/corvane-pay/cairn/internal/replica"
+	v3 "github.com/corvane-pay/cairn/internal/replica/engines/v3"
 	"github.com/corvane-pay/cairn/internal/storage"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )

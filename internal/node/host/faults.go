@@ -1,10 +1,10 @@
 package host
 
 import (
-	"github.com/corvane-pay/cairn/internal/engine/versions"
 	"github.com/corvane-pay/cairn/internal/fault"
 	"github.com/corvane-pay/cairn/internal/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica/engines/versions"
 )
 
 // faultySender wraps a transport with the injected faults that depend on the content of a message.

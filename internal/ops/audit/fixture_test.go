@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-pay/cairn/internal/lab/loadhistory"
-	"github.com/corvane-pay/cairn/internal/ledger/genesis"
-	"github.com/corvane-pay/cairn/internal/node/trace"
+	"github.com/corvane-pay/cairn/internal/genesis"
+	"github.com/corvane-pay/cairn/internal/ops/loadhistory"
+	"github.com/corvane-pay/cairn/internal/ops/trace"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 

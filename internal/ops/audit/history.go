@@ -15,7 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/corvane-pay/cairn/internal/lab/loadhistory"
+	"github.com/corvane-pay/cairn/internal/ops/loadhistory"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 

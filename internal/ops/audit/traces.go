@@ -13,8 +13,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/corvane-pay/cairn/internal/lab/loadhistory"
-	"github.com/corvane-pay/cairn/internal/node/trace"
+	"github.com/corvane-pay/cairn/internal/ops/loadhistory"
+	"github.com/corvane-pay/cairn/internal/ops/trace"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-pay/cairn/internal/lab/loadhistory"
 	executor "github.com/corvane-pay/cairn/internal/ledger/v4/partition"
+	"github.com/corvane-pay/cairn/internal/ops/loadhistory"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"unicode"
 
-	"github.com/corvane-pay/cairn/internal/node/config"
+	"github.com/corvane-pay/cairn/internal/ops/config"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/corvane-pay/cairn/internal/clientlib/apitls"
-	"github.com/corvane-pay/cairn/internal/node/config"
+	"github.com/corvane-pay/cairn/internal/ops/config"
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/corvane-pay/cairn/internal/node/health"
+	"github.com/corvane-pay/cairn/internal/ops/health"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 

@@ -10,11 +10,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	v3 "github.com/corvane-pay/cairn/internal/engine/v3"
-	"github.com/corvane-pay/cairn/internal/engine/versions"
+	"github.com/corvane-pay/cairn/internal/genesis"
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
-	"github.com/corvane-pay/cairn/internal/ledger/genesis"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	v3 "github.com/corvane-pay/cairn/internal/replica/engines/v3"
+	"github.com/corvane-pay/cairn/internal/replica/engines/versions"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 

@@ -8,9 +8,9 @@ import (
 	"io"
 	"slices"
 
-	"github.com/corvane-pay/cairn/internal/engine/versions"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/replica/engines/versions"
 )
 
 // ExportSnapshot verifies the latest complete savepoint of each partition of a

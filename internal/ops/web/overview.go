@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/client"
-	"github.com/corvane-pay/cairn/internal/node/health"
+	"github.com/corvane-pay/cairn/internal/ops/health"
 	"github.com/corvane-pay/cairn/internal/ops/netstatus"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )

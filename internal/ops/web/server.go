@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"github.com/corvane-pay/cairn/client"
-	"github.com/corvane-pay/cairn/internal/node/access"
+	"github.com/corvane-pay/cairn/internal/ops/access"
 	"github.com/corvane-pay/cairn/internal/ops/netstatus"
 )
 
