@@ -112,4 +112,4 @@ Forty VMs of 4 cores, 250,000 chains in 6 partitions, 2 GB of records, commit 64
 | F2 | At 30,000 payments/s, a file fills one validator's disk for 20 s. The node is restarted 10 s later. | It stopped all its chains, refused 200 of 200 reads, and was ready 5.8 s after the restart. All 2.7 million payments were credited, and every balance matched them. The p99 was 301 ms. |
 | Power loss | At 30,000 payments/s, every validator's machine loses its power, and its data directory its unsynced writes. `launched/` was on a disk that keeps them. | All were ready 4.2 s after the last start. All 2.1 million payments were credited, 858,616 of them confirmed before the loss, and every balance matched them. The slowest took 15.9 s. |
 
-F3 is `bench rejoin --joiners 30`, whose figures are in [Performance](../docs/performance.md).
+F3 is `bench rejoin --joiners 30`, which passed its audit three times at 46b0b3bd. Its figures are in [Performance](../docs/performance.md).

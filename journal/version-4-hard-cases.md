@@ -39,6 +39,39 @@ The owner signatures add only 1.2 ms to a batch's path.
 Drafts shorten a batch's serial path and cost each voter more, and the one-pass restore was tuned on 8 machines. Which variants win with 40? Does the upgrade now pause for under 15 s, and do the three failures pass at Corvane's size with a power loss?
 Forty machines of one core run beside them, as one partition's share of the national layout, so that the run of 480 does not fail on its set-up.
 
+The answers, at 64ad2619 in 21 minutes (64 core-hours) and at af50c87f in 11 (31), are in [drafts](drafts.md), [the standby](standby.md), [the drain](drain.md), [the promises](promises-of-version-4.md) and [the national scale](national-scale.md).
+
 ## The third question
 
 Do three audited runs of each kind of rejoin meet the gates, alternating with 0e0bb7a? Hosts move a result by a third, so each alternation gets its own set of 40 machines.
+
+## The third answer
+
+Measured at 46b0b3bd on three sets of 40 VMs and one client each, in 20 minutes (171 core-hours). Each set ran version 4, then 0e0bb7a, then version 4 with the past of a year. Every run passed its audit, and no payment failed.
+The figures of one cell are those of the three sets, in the same order. [Performance](../docs/performance.md) has the results beside those of 0e0bb7a.
+
+| | One joiner | Thirteen | Thirty |
+|---|---|---|---|
+| **Took, s** | **9.5, 9.9, 10.3** | **12.7, 15.2, 16.8** | **15.1, 17.7, 17.6** |
+| Limit: the download at a joiner's best second | 6.6, 6.6, 7.7 | 6.4, 5.3, 6.5 | 6.4, 5.4, 6.1 |
+| Plain copy | 8.3, 7.1, 8.5 | | |
+| Peers answered, all | 0.7, 0.7, 0.7 | 0.7, 0.8, 0.9 | 0.7, 0.8, 0.9 |
+| State stored: half / 90% / all | 8.6, 9.3, 9.9 | 9.8 / 10.6 / 11.9; 10.2 / 13.0 / 14.1; 11.6 / 13.0 / 16.0 | 10.2 / 11.9 / 14.2; 10.0 / 14.1 / 16.6; 10.9 / 15.0 / 17.0 |
+| Ready: half / 90% / all | as above | 10.3 / 10.8 / 12.7; 10.6 / 13.7 / 15.2; 12.0 / 13.6 / 16.8 | 10.4 / 12.8 / 15.1; 10.6 / 15.2 / 17.7; 11.4 / 16.3 / 17.6 |
+| Joiners while downloading, %: computing | 34, 34, 26 | 40, 38, 37 | 38, 39, 36 |
+| Network and other processes | 33, 32, 32 | 35, 32, 33 | 36, 33, 33 |
+| Disk | 2 | 2 | 2 |
+| Other guests | 6, 1, 3 | 5, 11, 7 | 6, 9, 10 |
+| Waiting | 24, 31, 37 | 18, 17, 21 | 18, 16, 19 |
+| Received, MB/s | 343, 314, 295 | 279, 259, 235 | 254, 249, 232 |
+
+Of the twelve joiners that were last, ten were slower machines, one had more work, and one waited for its sources. At 30,000/s a batch takes 22 ms against a limit of 9.
+
+**What stands in the way**
+
+- **One joiner missed the plain copy plus 2 s in one set of three, by 0.9 s, and 8 s in all.** It receives at 79 to 88% of its best second, 0.7 s pass before its peers have answered, and 0.4 to 0.9 s follow the last byte.
+  Its host now waits for a quarter to a third of the time, so the next gain is in the requests and the sources' pacing, and not in its CPU time. On 8 machines with unpaced sources it took 6.2 s.
+- **The plain copy is a noisy limit.** The six copies beside version 4 took 5.4 to 13.6 s.
+- **The year's runs are not a clean comparison.** They started after their past had ended, so some outcomes had expired, and they downloaded 2.2 GB instead of 2.6. They took 8.2, 8.4 and 12.7 s, against copies of 13.6, 5.4 and 10.2 s.
+- **70,000/s held for 120 s in two sets.** Those runs had a limit of 2 s, so that none would stop early, and are judged here by 500 ms. In the set with a window of 662 ms, the load generator lost 157 CPU-seconds to other guests, against 14 and 18 in the others.
+  A batch took 29 ms, and hosts waited for 31% of their time. Higher rates were not tried on these sets. On slower hosts, 64ad2619 had a p99 of 1.0 s at 80,000/s and 3.3 s at 100,000/s.
