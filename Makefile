@@ -59,7 +59,7 @@ fuzz:
 # Lints the scripts of the open bugs, and requires that each still shows its bug. They need root, Python 3.11, minio and strace.
 # KNOWN_BUGS is a regular expression that selects scripts, such as api/stale.
 known-bugs: $(PYTHON_TOOLS)/requirements.txt
-	$(PYTHON_TOOLS)/bin/ruff check --no-cache test/knownbugs test/record
+	$(PYTHON_TOOLS)/bin/ruff check --no-cache test/knownbugs test/record test/measurements
 	$(GO) test -v -count=1 -parallel $(KNOWN_BUG_JOBS) -timeout 0 ./test/knownbugs -knownbugs.python $(abspath $(PYTHON_TOOLS))/bin/python -run "StillShows/$(KNOWN_BUGS)"
 
 # Records what clients send and receive under every fault, and checks it against the guarantees. Each of the three runs takes 2 to 3 minutes.
