@@ -30,6 +30,9 @@ func (r *Reader) Offset() int { return r.offset }
 // Remaining returns the number of unread bytes. It is zero after an error.
 func (r *Reader) Remaining() int { return len(r.data) - r.offset }
 
+// PeekRemaining returns the unread bytes, and consumes none.
+func (r *Reader) PeekRemaining() []byte { return r.data[r.offset:] }
+
 // SliceFrom returns the input between start, an earlier Offset, and the current offset.
 func (r *Reader) SliceFrom(start int) []byte { return r.data[start:r.offset:r.offset] }
 

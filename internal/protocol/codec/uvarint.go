@@ -24,6 +24,22 @@ func DecodeUvarint(data []byte) (value uint64, size int) {
 	return packDigits(word) | uint64(data[8]&0x7f)<<56 | tenth<<63, 9 + int(hasTenth)
 }
 
+// DecodeUvarintAt returns the minimal uvarint at data[offset:], and the offset after it. If there is none, the value is 0 and that
+// offset exceeds len(data). So a caller can pass it on, and check only the last one.
+func DecodeUvarintAt(data []byte, offset int) (value uint64, end int) {
+	if offset >= len(data) {
+		return 0, len(data) + 1
+	}
+	if first := data[offset]; first < 0x80 {
+		return uint64(first), offset + 1
+	}
+	value, size := DecodeUvarint(data[offset:])
+	if size <= 0 || data[offset+size-1] == 0 {
+		return 0, len(data) + 1
+	}
+	return value, offset + size
+}
+
 // packDigits concatenates the low 7 bits of each byte of word.
 func packDigits(word uint64) uint64 {
 	word = word&0x007f007f007f007f | word&0x7f007f007f007f00>>1

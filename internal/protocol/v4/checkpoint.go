@@ -28,6 +28,11 @@ func AppendChunkPreimage(buffer []byte, chunk []Message) []byte {
 	return buffer
 }
 
+// AppendEncodedChunkPreimage is AppendChunkPreimage for the concatenated encodings of the messages.
+func AppendEncodedChunkPreimage(buffer, encodedChunk []byte) []byte {
+	return append(append(buffer, tagUnfinishedChunk), encodedChunk...)
+}
+
 // ComputeUnfinishedRef returns the commitment to an unfinished record.
 func ComputeUnfinishedRef(messages []Message) UnfinishedRef {
 	if len(messages) == 0 {
@@ -101,13 +106,7 @@ func (r *Row) NewCheckpoint(stateHash Hash, unfinished UnfinishedRef) Checkpoint
 
 // AppendTo implements codec.Encoder. It omits ExtensionHash.
 func (s *Snapshot) AppendTo(buffer []byte) []byte {
-	buffer = codec.AppendUvarint(buffer, s.Chain)
-	if s.Height == 0 && s.BlockHash.IsZero() {
-		buffer = append(buffer, 0)
-	} else {
-		buffer = append(codec.AppendUvarint(codec.AppendUvarint(buffer, s.Height+1), s.BatchHeight), s.BlockHash[:]...)
-	}
-	buffer = s.appendScalars(buffer)
+	buffer = s.appendSnapshotStart(buffer)
 	if !s.ExtensionHash.IsZero() {
 		buffer = s.Extension.AppendTo(buffer)
 	}
@@ -122,22 +121,24 @@ func (s *Snapshot) AppendTo(buffer []byte) []byte {
 // memory of s.Unfinished, whose messages then alias the input.
 func (s *Snapshot) Decode(reader *codec.Reader) {
 	*s = Snapshot{Unfinished: s.Unfinished[:0]}
-	s.Chain = protocol.ChainID(reader.ReadUvarint())
-	if blockCount := protocol.BlockHeight(reader.ReadUvarint()); blockCount > 0 {
-		s.Height, s.BatchHeight = blockCount-1, protocol.BatchHeight(reader.ReadUvarint())
-		if reader.ReadFixed(s.BlockHash[:]); s.Height == 0 && s.BlockHash.IsZero() {
-			reader.Failf("chain %d has an empty block at height 0", s.Chain)
-		}
+	var encoded EncodedRow
+	size := encoded.Decode(reader.PeekRemaining(), &s.Row)
+	if size == 0 {
+		reader.Failf("the row of chain %d is truncated or not canonical", s.Chain)
+		return
 	}
-	if s.decodeScalars(reader) {
-		s.Extension = new(Extension)
-		s.Extension.Decode(reader)
-		if s.ExtensionHash = s.Extension.ComputeHash(); s.ExtensionHash.IsZero() {
-			reader.Failf("chain %d has an empty extension", s.Chain)
-		}
+	reader.ReadRaw(size)
+	if encoded.HasExtension() {
+		s.Extension = ReadExtension(reader, &s.Row)
 	}
-	for count := reader.ReadCount(math.MaxInt32); count > 0 && reader.Err() == nil; count-- {
-		s.Unfinished = append(s.Unfinished, Message{})
-		s.Unfinished[len(s.Unfinished)-1].Decode(reader)
+	s.Unfinished = ReadMessages(reader, reader.ReadCount(math.MaxInt32), s.Unfinished)
+}
+
+// ReadMessages appends to messages the next count results of Message.AppendTo, which alias the input.
+func ReadMessages(reader *codec.Reader, count int, messages []Message) []Message {
+	for ; count > 0 && reader.Err() == nil; count-- {
+		messages = append(messages, Message{})
+		messages[len(messages)-1].Decode(reader)
 	}
+	return messages
 }

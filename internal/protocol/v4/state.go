@@ -75,6 +75,12 @@ func (s *State) computeFlags(hasExtension bool) byte {
 	return flags
 }
 
+// setFlags makes Status exceed StatusClosed if flags has an unknown bit.
+func (s *State) setFlags(flags byte) {
+	s.Kind = protocol.ChainKind(flags & chainKindMask)
+	s.Status = Status(flags &^ flagHasExtension >> statusShift)
+}
+
 // appendScalars appends everything but ExtensionHash.
 func (s *State) appendScalars(buffer []byte) []byte {
 	buffer = append(append(buffer, s.computeFlags(!s.ExtensionHash.IsZero())), s.Owner[:]...)
@@ -84,7 +90,8 @@ func (s *State) appendScalars(buffer []byte) []byte {
 
 func (s *State) decodeScalars(reader *codec.Reader) (hasExtension bool) {
 	flags := reader.ReadUint8()
-	*s = State{Kind: protocol.ChainKind(flags & chainKindMask), Status: Status(flags &^ flagHasExtension >> statusShift)}
+	*s = State{}
+	s.setFlags(flags)
 	if s.Status > StatusClosed {
 		reader.Failf("chain state has unknown flags %#x", flags)
 	}

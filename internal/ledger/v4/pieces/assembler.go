@@ -100,13 +100,13 @@ func (a *Assembler) addEntry(d *decoder, index int, sink Sink) error {
 	defer a.mutex.Unlock()
 	entry := &d.entries[index]
 	expected, isMissing := a.missing[entry.Chain]
-	switch details := &d.details[index]; {
+	switch details := d.getDetails(index); {
 	case !isMissing || details.kind == KindLeaf:
 	case entry.Hash != expected.leaf:
 		return fmt.Errorf("%w: chain %d has leaf %s, expected %s", ErrInvalid, entry.Chain, entry.Hash, expected.leaf)
 	case details.kind == KindWhole:
 		snapshot := new(v4.Snapshot)
-		d.fillSnapshot(index, snapshot)
+		d.fillSnapshot(details, snapshot)
 		a.completeChain(entry, snapshot, sink)
 	case expected.parted == nil:
 		partCount := countParts(details.record.Count)
@@ -116,7 +116,7 @@ func (a *Assembler) addEntry(d *decoder, index int, sink Sink) error {
 			partMessages:     make([][]v4.Message, partCount),
 			missingPartCount: partCount,
 		}
-		d.fillSnapshot(index, &expected.parted.snapshot)
+		d.fillSnapshot(details, &expected.parted.snapshot)
 		a.missing[entry.Chain] = expected
 	}
 	return nil

@@ -84,13 +84,30 @@ func finishEntry(buffer []byte, start int, kind Kind) []byte {
 	return buffer
 }
 
-// MeasureEntry returns the chain and the size of the entry at the start of data. size is 0 if there is none.
-func MeasureEntry(data []byte) (chain protocol.ChainID, size int) {
-	header, headerBytes := binary.Uvarint(data)
-	if headerBytes <= 0 || header>>kindBits > uint64(len(data)-headerBytes) {
+// measureHeader returns the sizes of the header and of the whole entry at the start of data, or zeros if there is none.
+func measureHeader(data []byte) (headerBytes, size int) {
+	header, headerBytes := codec.DecodeUvarintAt(data, 0)
+	if headerBytes > len(data) || header>>kindBits > uint64(len(data)-headerBytes) {
 		return 0, 0
 	}
-	size = headerBytes + int(header>>kindBits)
+	return headerBytes, headerBytes + int(header>>kindBits)
+}
+
+// CountEntries returns the number of entries at the start of data, and how many of those are of KindLeaf.
+func CountEntries(data []byte) (entryCount, leafCount int) {
+	for _, size := measureHeader(data); size > 0; _, size = measureHeader(data) {
+		entryCount++
+		if GetKind(data) == KindLeaf {
+			leafCount++
+		}
+		data = data[size:]
+	}
+	return entryCount, leafCount
+}
+
+// MeasureEntry returns the chain and the size of the entry at the start of data. size is 0 if there is none.
+func MeasureEntry(data []byte) (chain protocol.ChainID, size int) {
+	headerBytes, size := measureHeader(data)
 	id, idBytes := codec.DecodeUvarint(data[headerBytes:])
 	if idBytes <= 0 || headerBytes+idBytes > size {
 		return 0, 0

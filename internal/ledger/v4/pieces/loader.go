@@ -85,20 +85,25 @@ func (l *Loader) AddPiece(index int, data []byte, sink Sink) error {
 	}
 	d := decoderPool.Get().(*decoder)
 	defer decoderPool.Put(d)
+	// The rows are decoded in their final memory, which nothing reads until the piece is added.
+	piece, ownRows := &l.outline.Pieces[index], d.rows
+	firstSlot := rows.Slot(piece.FirstRank)
+	pieceRows := l.table.GetRowMemory(firstSlot, int(piece.Root.Count))
+	d.rows = pieceRows
+	defer func() { d.rows = ownRows }()
 	if err := d.decodeEntries(data); err != nil {
 		return fmt.Errorf("piece %d: %w", index, err)
 	}
 	if err := l.tree.AddPiece(index, d.leaves, &d.update); err != nil {
 		return fmt.Errorf("piece %d: %w: %w", index, ErrInvalid, err)
 	}
-	wholeEntries, wholeRows := selectWholeChains(d)
+	wholeEntries := reducePartedChains(d)
 	if sink != nil {
 		if err := sink.AddPiece(wholeEntries); err != nil {
 			return err
 		}
 	}
-	firstSlot := rows.Slot(l.outline.Pieces[index].FirstRank)
-	l.table.AddRows(firstSlot, wholeRows)
+	l.table.AddRows(firstSlot, pieceRows)
 	l.visitWholeChains(d, firstSlot)
 	l.expectIncompleteChains(d, state)
 	state.isAdded = true
@@ -106,43 +111,45 @@ func (l *Loader) AddPiece(index int, data []byte, sink Sink) error {
 	return nil
 }
 
-// selectWholeChains returns the entries and rows of d, with those of KindParted reduced to KindLeaf.
-func selectWholeChains(d *decoder) ([]Entry, []v4.Row) {
-	entries, wholeRows := d.entries, d.rows
+// reducePartedChains reduces the chains of KindParted to KindLeaf: in the memory of d.rows, of which d keeps
+// a copy, and in the entries that it returns.
+func reducePartedChains(d *decoder) []Entry {
+	entries, reducedRows := d.entries, d.rows
 	isCopied := false
-	for index := range d.details {
-		if d.details[index].kind != KindParted {
+	for position := range d.details {
+		if d.details[position].kind != KindParted {
 			continue
 		}
 		if !isCopied {
-			entries, wholeRows = slices.Clone(entries), slices.Clone(wholeRows)
+			entries, d.rows = slices.Clone(entries), slices.Clone(d.rows)
 			isCopied = true
 		}
+		index := d.details[position].index
 		entries[index].Encoded = AppendLeaf(nil, &d.leaves[index])
-		wholeRows[index] = v4.Row{Chain: d.leaves[index].Chain}
+		reducedRows[index] = v4.Row{Chain: d.leaves[index].Chain}
 	}
-	return entries, wholeRows
+	return entries
 }
 
 func (l *Loader) visitWholeChains(d *decoder, firstSlot rows.Slot) {
 	snapshot := new(v4.Snapshot)
 	l.visitMutex.Lock()
 	defer l.visitMutex.Unlock()
-	for index := range d.details {
-		if details := &d.details[index]; details.kind == KindWhole && (details.extension != nil || details.record.Count > 0) {
-			d.fillSnapshot(index, snapshot)
-			l.visit(firstSlot+rows.Slot(index), snapshot)
+	for position := range d.details {
+		if details := &d.details[position]; details.kind == KindWhole {
+			d.fillSnapshot(details, snapshot)
+			l.visit(firstSlot+rows.Slot(details.index), snapshot)
 		}
 	}
 }
 
 func (l *Loader) expectIncompleteChains(d *decoder, state *pieceState) {
 	var chains []protocol.ChainID
-	for index, leaf := range d.leaves {
-		if d.details[index].kind != KindWhole {
-			l.assembler.ExpectChain(leaf)
-			_ = l.assembler.addEntry(d, index, nil) // The entry matches its own leaf, and cannot complete its chain.
-			chains = append(chains, leaf.Chain)
+	for position := range d.details {
+		if details := &d.details[position]; details.kind != KindWhole {
+			l.assembler.ExpectChain(d.leaves[details.index])
+			_ = l.assembler.addEntry(d, details.index, nil) // The entry matches its own leaf, and cannot complete its chain.
+			chains = append(chains, d.leaves[details.index].Chain)
 		}
 	}
 	l.assembler.mutex.Lock()

@@ -13,6 +13,8 @@ import (
 // Loader fills a table whose slots are in ascending order of chain. It is safe for concurrent use.
 type Loader struct {
 	table *Table
+	// memory holds all pages of table.
+	memory []v4.Row
 	// mutex guards the remaining fields and table.index, whose entries are staged until Finish.
 	mutex      sync.Mutex
 	addedCount int
@@ -36,16 +38,19 @@ func NewLoader(rowCount int) *Loader {
 	table := &Table{index: newSlotIndex(rowCount), rowCount: rowCount, sortedCount: rowCount}
 	// One allocation comes from the operating system untouched, so AddRows takes its page faults in parallel.
 	pageCount := (rowCount + rowsPerPage - 1) / rowsPerPage
-	table.pages = slices.Collect(slices.Chunk(make([]v4.Row, pageCount*rowsPerPage), rowsPerPage))
-	return &Loader{table: table}
+	memory := make([]v4.Row, pageCount*rowsPerPage)
+	table.pages = slices.Collect(slices.Chunk(memory, rowsPerPage))
+	return &Loader{table: table, memory: memory}
 }
+
+// GetRowMemory returns the rows of count slots from first on, which the caller may overwrite until it adds them.
+// AddRows need not copy those.
+func (l *Loader) GetRowMemory(first Slot, count int) []v4.Row { return l.memory[first:][:count:count] }
 
 // AddRows copies rows to the slots from first on. The slot of a row must be its rank by chain in the whole table,
 // and each row must be added once. Calls can come in any order.
 func (l *Loader) AddRows(first Slot, rows []v4.Row) {
-	for index := range rows {
-		*l.table.GetRow(first + Slot(index)) = rows[index]
-	}
+	copy(l.GetRowMemory(first, len(rows)), rows)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for index := range rows {

@@ -1,7 +1,6 @@
 package rejoin
 
 import (
-	"cmp"
 	"fmt"
 
 	"github.com/corvane-pay/cairn/internal/ledger/v4/manifest"
@@ -77,13 +76,6 @@ func checkSingleSnapshot(answer []byte, expected protocol.ChainID) error {
 
 // isMostlyLeaves reports whether a piece with room for more snapshots lacks those of over an eighth of its chains.
 func isMostlyLeaves(piece []byte) bool {
-	entryCount, leafCount := 0, 0
-	for data := piece; len(data) > 0; entryCount++ {
-		if pieces.GetKind(data) == pieces.KindLeaf {
-			leafCount++
-		}
-		_, size := pieces.MeasureEntry(data)
-		data = data[cmp.Or(size, len(data)):]
-	}
+	entryCount, leafCount := pieces.CountEntries(piece)
 	return len(piece) < pieces.FullBytes && 8*leafCount > entryCount
 }
