@@ -52,6 +52,9 @@ func (r *Runner) BusyTime() time.Duration { return time.Duration(r.busyNanosecon
 // SetUrgent chooses whether RunParallel proceeds when the limiter has no free slot.
 func (r *Runner) SetUrgent(isUrgent bool) { r.isUrgent.Store(isUrgent) }
 
+// IsUrgent returns the argument of the latest SetUrgent.
+func (r *Runner) IsUrgent() bool { return r.isUrgent.Load() }
+
 // Now implements Loop.
 func (r *Runner) Now() time.Time { return r.now() }
 

@@ -110,6 +110,7 @@ func (n *node) configureReplica(set *replicaSet, config *replica.Config) error {
 	config.GetRoundTrip = func(key protocol.PublicKey) time.Duration { return set.transport.GetRoundTrip(key, partition) }
 	config.GetWireVersion = func(key protocol.PublicKey) peer.WireVersion { return set.transport.GetWireVersion(key, partition) }
 	config.GetSpareCores = n.cpuMeter.getSpareCores
+	config.IsCoreContended = func() bool { return loop.IsUrgent() && n.cpuMeter.getSpareCores() < 1 }
 	config.CheckResources = func() error { return n.warnings.getWarning(warningResources) }
 	config.Observer, config.Logger = n.newObserver(), n.logger.With("partition", partition)
 	config.Rand, config.Options = rand.New(rand.NewChaCha8(netdir.GenerateKey())), n.tuning.Replica

@@ -147,6 +147,8 @@ type Config struct {
 	// SetUrgent, if set, learns whether the replica leads or replays. Its work then
 	// precedes that of replicas which only vote.
 	SetUrgent func(bool)
+	// IsCoreContended, if set, reports that work in the background would take its core from that urgent work. It is safe for concurrent use.
+	IsCoreContended func() bool
 
 	// Observer may be nil.
 	Observer Observer

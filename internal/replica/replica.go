@@ -109,7 +109,7 @@ func New(config Config) (*Replica, error) {
 	var err error
 	r.engine, err = versions.NewEngine(versions.Config{
 		Partition: config.Partition, Self: r.self, Archive: config.Archive, Verifier: config.Verifier,
-		Loop: gate, StoreLoop: &r.startup.storeLoop, Store: config.Store, ReadBatch: r.readBatch,
+		Loop: gate, StoreLoop: &r.startup.storeLoop, Store: config.Store, ReadBatch: r.readBatch, IsCoreContended: config.IsCoreContended,
 		Sender: config.Sender, Budget: config.RestoreBudget, Rand: config.Rand, Logger: config.Logger, Options: &r.options.Options,
 	})
 	if err != nil {

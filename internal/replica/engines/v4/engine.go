@@ -46,6 +46,7 @@ type Config struct {
 	Loop, StoreLoop eventloop.Loop
 	Store           *storage.PartitionStore
 	ReadBatch       func(protocol.BatchHeight) (*engine.Batch, error)
+	IsCoreContended func() bool
 	Sender          peer.Sender
 	Budget          *statesync.Budget
 	Logger          *slog.Logger

@@ -25,6 +25,8 @@ func TestMergePausesUnlessItIsUrgent(t *testing.T) {
 		require.Zero(t, measurePause(time.Millisecond))
 		require.Equal(t, 6*time.Millisecond, measurePause(2*time.Millisecond))
 		require.Equal(t, maxMergePause, measurePause(time.Second))
+		pacer.isCoreContended = func() bool { return true }
+		require.Equal(t, maxMergePause, measurePause(time.Millisecond))
 		pacer.rows = fixedUrgency(true)
 		require.Zero(t, measurePause(time.Millisecond))
 		pacer.isCanceled.Store(true)

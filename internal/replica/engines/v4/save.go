@@ -261,7 +261,7 @@ func (s *saver) startMerge() {
 		return
 	}
 	s.isMerging = true
-	pacer := &mergePacer{rows: rows, isCanceled: &s.isMergeCanceled, now: s.state.config.StoreLoop.Now}
+	pacer := &mergePacer{rows: rows, isCanceled: &s.isMergeCanceled, now: s.state.config.StoreLoop.Now, isCoreContended: s.state.config.IsCoreContended}
 	var err error
 	s.state.config.StoreLoop.Offload(func() { err = rows.Merge(pacer.waitAfterWrite) }, func() {
 		s.isMerging = false

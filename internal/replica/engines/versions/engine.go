@@ -43,7 +43,7 @@ func newVersion4Engine(config *Config) (*v4.Engine, error) {
 	return v4.New(v4.Config{
 		Partition: config.Partition, Self: config.Self, Verifier: config.Verifier,
 		Loop: config.Loop, StoreLoop: config.StoreLoop, Store: config.Store, ReadBatch: config.ReadBatch,
-		Sender: config.Sender, Budget: config.Budget, Rand: config.Rand, Logger: config.Logger,
+		Sender: config.Sender, Budget: config.Budget, Rand: config.Rand, Logger: config.Logger, IsCoreContended: config.IsCoreContended,
 		Options: v4.Options{
 			MaxSaveBacklogBytes: uint64(max(ledger.CacheBytes/2, v3.MinSaveBacklogBytes)),
 			MaxBatchBytes:       ledger.MaxBatchBytes, MaxBatchCheckpoints: ledger.MaxBatchCheckpoints,

@@ -41,6 +41,8 @@ type Config struct {
 	Store           *storage.PartitionStore
 	// ReadBatch reads a committed batch from the log. It may block, and is safe for concurrent use.
 	ReadBatch func(protocol.BatchHeight) (*engine.Batch, error)
+	// IsCoreContended, which may be nil, is that of replica.Config.
+	IsCoreContended func() bool
 	// Sender, Budget and Rand are nil for an engine that only executes. It then repairs no chain from peers.
 	Sender  peer.Sender
 	Budget  *Budget
