@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/mempool"
@@ -41,20 +42,26 @@ func (r *Replica) Submit(operations []*protocol.Operation, done func(index int, 
 	})
 }
 
-func (r *Replica) handleForwardedOperations(from protocol.PublicKey, message *forwardedOperations) {
+func (r *Replica) handleForwardedOperations(from protocol.PublicKey, operations []protocol.Operation, checkedKeys []protocol.PublicKey) {
 	if r.isServing() {
-		r.mempool.AddForwarded(from, message.operations)
+		r.mempool.AddForwarded(from, operations, checkedKeys...)
 	}
 }
 
-func (r *Replica) forwardOperations(to protocol.PublicKey, operations []*protocol.Operation) {
-	var message forwardedOperations
+func (r *Replica) forwardOperations(to protocol.PublicKey, requests []engine.Request) {
+	capacity := min(len(requests), maxForwardedOperations)
+	vouched := vouchedOperations{make([]protocol.PublicKey, 0, capacity), forwardedOperations{make([]protocol.Operation, 0, capacity)}}
+	kind, content := kindOperations, message(&vouched.forwardedOperations)
+	if r.config.Verifier.LatestEpoch().HasVersion(protocol.Version4) {
+		kind, content = kindVouchedOperations, &vouched
+	}
 	size := 0
-	for index, operation := range operations {
-		message.operations, size = append(message.operations, *operation), size+operation.EncodedSize()
-		if index == len(operations)-1 || len(message.operations) == maxForwardedOperations || size >= maxForwardedBytes {
-			r.sendMessage(to, peer.LaneReplica, encodeMessage(kindOperations, &message))
-			message.operations, size = message.operations[:0], 0
+	for index, request := range requests {
+		vouched.keys, vouched.operations = append(vouched.keys, request.Key), append(vouched.operations, *request.Operation)
+		size += request.Operation.EncodedSize()
+		if index == len(requests)-1 || len(vouched.operations) == maxForwardedOperations || size >= maxForwardedBytes {
+			r.sendMessage(to, peer.LaneReplica, encodeMessage(kind, content))
+			vouched.keys, vouched.operations, size = vouched.keys[:0], vouched.operations[:0], 0
 		}
 	}
 }

@@ -154,6 +154,7 @@ func (r *Replica) readForLedger(isReading *bool, read batchReader, first, last p
 // commitBatch makes batch visible to readers, and only then answers its clients (P5).
 func (r *Replica) commitBatch(batch *engine.Batch, executed *candidate) error {
 	header := &batch.Certificate.Header
+	r.vouchers.auditFailedProposal(&r.candidates, executed)
 	if err := r.ledger.Commit(executed.execution, batch.Certificate); err != nil {
 		return err
 	}

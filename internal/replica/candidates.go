@@ -23,6 +23,8 @@ type candidate struct {
 	selection engine.Selection
 	// signatures is nil unless the verdict waits for owner signatures.
 	signatures *proposalSignatures
+	// vouched is nil unless this node built the batch with operations that it has not checked.
+	vouched *vouchedProposal
 	// awaitsSources is set while a source batch is not known to be certified.
 	awaitsSources bool
 	// localDuration is the time that this node took to build, validate or execute the batch.
@@ -43,6 +45,9 @@ func (s *candidateSet) addCandidate(added *candidate) {
 func (s *candidateSet) clear() {
 	for _, pending := range s.pending {
 		pending.signatures.cancel()
+	}
+	for _, known := range s.byHash {
+		known.vouched.cancel()
 	}
 	*s = candidateSet{}
 }

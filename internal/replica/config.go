@@ -34,6 +34,8 @@ type Options struct {
 	// ShedBelowSpareCores is the number of spare cores below which a node that leads one partition defers the
 	// owner signatures of the others. With 0 it never does. See journal/shedding-checks.md.
 	ShedBelowSpareCores float64
+	// TrustsVouchers lets a leader propose the transfers that their entry nodes have checked. See journal/vouchers.md.
+	TrustsVouchers bool
 	// FetchTimeout is the wait for a peer's batches before another peer is asked.
 	FetchTimeout time.Duration
 	// FetchBytes is the size at which a response with batches ends.
@@ -62,6 +64,7 @@ func DefaultOptions() Options {
 		MaintenanceInterval:  500 * time.Millisecond,
 		CensorshipTimeout:    3 * time.Second,
 		ShedBelowSpareCores:  0.8,
+		TrustsVouchers:       true,
 		FetchTimeout:         time.Second,
 		FetchBytes:           4 << 20,
 		MaxArchiveLagBatches: 4096,

@@ -27,7 +27,11 @@ func (r *Replica) dispatchMessage(from protocol.PublicKey, lane peer.Lane, paylo
 	}
 	switch content := content.(type) {
 	case *forwardedOperations:
-		r.handleForwardedOperations(from, content)
+		r.handleForwardedOperations(from, content.operations, nil)
+	case *vouchedOperations:
+		r.handleForwardedOperations(from, content.operations, content.keys)
+	case *forgeryNotice:
+		r.vouchers.handleNotice(from)
 	case *checkpointRequest:
 		r.handleCheckpointRequest(from, content)
 	case *siblingReport:

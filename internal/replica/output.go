@@ -104,8 +104,11 @@ func (r *Replica) castVote() {
 	if !isPending || r.log.Err() != nil || !r.recovery.mayVoteFor(headerHash) {
 		return
 	}
-	execution := r.candidates.byHash[headerHash].execution
-	excluded := r.ledger.ListExcluded(execution, func(requests []engine.Request) bool {
+	voted := r.candidates.byHash[headerHash]
+	if !voted.vouched.isVoteAllowed(r.machine.IsPrepared(headerHash)) {
+		return
+	}
+	excluded := r.ledger.ListExcluded(voted.execution, func(requests []engine.Request) bool {
 		return errors.Join(r.signatures.verifyRequests(requests)...) == nil
 	})
 	r.machine.CastVote(r.gate.Now(), headerHash, excluded)

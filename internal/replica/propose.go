@@ -123,6 +123,7 @@ func (r *Replica) prepareBuild(height protocol.BatchHeight, round protocol.Round
 	var err error
 	input := r.selectInput(epoch, round, skipChain)
 	built.selection = input.Selection
+	vouched := r.mempool.ListVouched(input.Operations)
 	r.draftSender.announceInput(height, &input)
 	work = func() {
 		built.execution, err = r.ledger.Build(input, header)
@@ -139,6 +140,7 @@ func (r *Replica) prepareBuild(height protocol.BatchHeight, round protocol.Round
 		if err == nil && r.canProposeAt(height, round) {
 			r.draftSender.confirmEvidence(evidence)
 			built.headerHash, err = r.machine.Propose(r.config.Loop.Now(), header, built.execution.Body().Encoded(), evidence)
+			built.vouched = r.vouchers.watchProposal(r.machine, header, vouched, r.policy.LastDuration())
 			r.candidates.addCandidate(built)
 		}
 		if err != nil {

@@ -53,6 +53,7 @@ type Replica struct {
 	signatures  signatureStage
 	candidates  candidateSet
 	shedder     checkShedder
+	vouchers    voucherMonitor
 	draftSender draftSender
 	rebuilder   rebuilder
 	checkpoints checkpointRequests
@@ -103,6 +104,7 @@ func New(config Config) (*Replica, error) {
 	})
 	r.signatures = signatureStage{loop: gate, verifier: config.Verifier, onJobDone: func() { r.runTask(func() {}) }}
 	r.mempool, r.queue.peerBytes = r.newMempool(), map[protocol.PublicKey]int{}
+	r.vouchers = voucherMonitor{config: &r.config, pool: r.mempool, signatures: &r.signatures}
 	r.catchUp = r.newCatchUp()
 	r.refiller = newLogRefiller(r)
 	r.retention.reports = map[protocol.PublicKey]archiveReport{}

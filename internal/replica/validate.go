@@ -184,6 +184,9 @@ func (r *Replica) finishValidation() bool {
 		}
 		if pending.signatures.hasUselessList() {
 			r.machine.PenalizeSignatureList(r.gate.Now(), pending.signatures.early.sender)
+			if pending.signatures.early.hasInvalidSignature() {
+				r.vouchers.reportForgery()
+			}
 		}
 		pending.signatures.cancel()
 		pending.signatures, pending.localDuration = nil, r.gate.Now().Sub(pending.arrivalTime)
@@ -197,6 +200,7 @@ func (r *Replica) finishValidation() bool {
 func (r *Replica) rejectCandidate(rejected *candidate, cause error) {
 	if errors.Is(cause, ErrInvalidSignature) {
 		r.signatures.forgedProposalCount++
+		r.vouchers.reportForgery()
 	}
 	rejected.signatures.cancel()
 	delete(r.candidates.byHash, rejected.headerHash)

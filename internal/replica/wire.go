@@ -40,6 +40,8 @@ const (
 	kindTipNotice
 	kindDrainNotice
 	kindSavedNotice
+	kindVouchedOperations
+	kindForgeryNotice
 )
 
 type message interface {
@@ -57,6 +59,10 @@ func decodeMessage(payload []byte) (message, error) {
 	switch kind := messageKind(reader.ReadUint8()); kind {
 	case kindOperations:
 		content = &forwardedOperations{}
+	case kindVouchedOperations:
+		content = &vouchedOperations{}
+	case kindForgeryNotice:
+		content = &forgeryNotice{}
 	case kindPauseRequest:
 		content = &pauseRequest{}
 	case kindSiblingReport:
@@ -115,6 +121,35 @@ func (m *forwardedOperations) Decode(reader *codec.Reader) {
 	}
 	m.operations = codec.ReadList[protocol.Operation](reader, maxForwardedOperations)
 }
+
+// vouchedOperations adds the key with which its sender has checked each signature. Its recipient must implement protocol version 4.
+type vouchedOperations struct {
+	keys []protocol.PublicKey
+	forwardedOperations
+}
+
+func (m *vouchedOperations) AppendTo(buffer []byte) []byte {
+	buffer = codec.AppendCount(buffer, len(m.keys))
+	for index := range m.keys {
+		buffer = append(buffer, m.keys[index][:]...)
+	}
+	return m.forwardedOperations.AppendTo(buffer)
+}
+
+func (m *vouchedOperations) Decode(reader *codec.Reader) {
+	m.keys = codec.ReadListFunc(reader, maxForwardedOperations, func(key *protocol.PublicKey) { reader.ReadFixed(key[:]) })
+	m.forwardedOperations.Decode(reader)
+	if len(m.keys) != len(m.operations) {
+		reader.Failf("%d forwarded operations have %d keys, expected one each", len(m.operations), len(m.keys))
+	}
+}
+
+// forgeryNotice reports an invalid owner signature in a proposal or a draft. Its recipient must implement protocol version 4.
+type forgeryNotice struct{}
+
+func (*forgeryNotice) AppendTo(buffer []byte) []byte { return buffer }
+
+func (*forgeryNotice) Decode(*codec.Reader) {}
 
 // checkpointRequest asks the leader to checkpoint chains, and every chain with
 // an uncovered change at or below coverHeight.

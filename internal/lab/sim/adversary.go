@@ -36,6 +36,8 @@ type adversary struct {
 	// forgesSignatures proposes, in any round, batches with split checks and one
 	// invalid owner signature, and adds the votes of all Byzantine members.
 	forgesSignatures bool
+	// vouchesFalsely vouches for a forged copy of each transfer, and votes in both phases for every proposal.
+	vouchesFalsely bool
 	// altersMessages flips bits in proofs, certificates, batches and everything else.
 	altersMessages bool
 	// censors ignores forwarded operations and deliveries.
@@ -78,6 +80,10 @@ func (s *simulation) makeByzantine(n *node) {
 		n.adversary = &adversary{simulation: s, node: n, forgesSignatures: true}
 		return
 	}
+	if s.scenario.falseVoucherTime > 0 {
+		n.adversary = &adversary{simulation: s, node: n, vouchesFalsely: true}
+		return
+	}
 	isEnabled := func(name string) bool {
 		if !s.drawBool(0.35) {
 			return false
@@ -99,6 +105,7 @@ func (s *simulation) makeByzantine(n *node) {
 	}
 	a.forgesBatches = a.forgesBatches || s.scenario.forgesBatches
 	a.parksMessages = (s.usesStreams() || s.scenario.upgradeTime > 0) && isEnabled("parking")
+	a.vouchesFalsely = a.equivocates && s.usesStreams() && s.scenario.validatorCount >= minVouchingCommittee
 	n.adversary = a
 	if isEnabled("snapshots") {
 		n.faults.Set(fault.Settings{CorruptSnapshots: fault.Rule{Probability: drawElement(s.random, 0.3, 1)}})
@@ -183,7 +190,7 @@ func (a *adversary) interceptIncoming(message envelope) bool {
 		answer := slices.Concat([]byte{wireVersion, wireFenceAnswer}, message.payload[wireHeaderBytes:], []byte{isIntact, hasPassed, latestEpoch})
 		a.sendMessage(message.from, message.partition, s.genesis.Certificate(message.partition).AppendTo(answer))
 		return false
-	case a.equivocates && kind == wireProposal:
+	case (a.equivocates || a.vouchesFalsely) && kind == wireProposal:
 		if p, err := codec.Decode[proposal](expanded.payload[wireHeaderBytes:]); err == nil {
 			for _, phase := range []protocol.Phase{protocol.PhasePrepare, protocol.PhaseCommit} {
 				a.sendMessage(message.from, message.partition, encodeConsensusMessage(wireVote, a.signVote(&p.header, p.round, phase)))

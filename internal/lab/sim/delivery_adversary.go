@@ -53,7 +53,7 @@ type streamID struct{ source, destination protocol.PartitionID }
 // drawDeliveryAdversary adds random attacks on delivery to the behaviors of the Byzantine members.
 func (s *simulation) drawDeliveryAdversary() {
 	members := s.listNodes(func(n *node) bool { return !n.isHonest() })
-	if len(members) > 0 && !s.scenario.onlyForgesSignatures {
+	if len(members) > 0 && !s.scenario.onlyForgesSignatures && s.scenario.falseVoucherTime == 0 {
 		s.startDeliveryAdversary(&deliveryAdversary{
 			members: members, replays: s.drawBool(0.35), withholds: s.drawBool(0.35),
 			floodCount: drawElement(s.random, 0, 0, 4), floodLegCount: 8, interval: 500 * time.Millisecond,

@@ -39,6 +39,8 @@ type scenario struct {
 	onlyForgesSignatures bool
 	// forgesWithoutSplit clears SplitsChecks in a batch with a forged owner signature, instead of setting it.
 	forgesWithoutSplit bool
+	// falseVoucherTime, unless it is 0, replaces the random behaviors of the Byzantine members with vouchesFalsely from that time on.
+	falseVoucherTime time.Duration
 	// byzantineHalf, if not nil, contains every Byzantine member and checks every owner signature.
 	byzantineHalf *protocol.Half
 

@@ -53,3 +53,27 @@ func TestExemptMembersCannotCertifyForgedOwnerSignature(t *testing.T) {
 		})
 	}
 }
+
+// With the votes of the Byzantine members, the prepare vote of a leader in their half would complete a lock.
+func TestFalseVouchersFailOneRoundAndCertifyNothing(t *testing.T) {
+	t.Parallel()
+	if getVersion() < protocol.Version4 {
+		t.Skip("vouchers need protocol version 4")
+	}
+	for seed := range uint64(4) {
+		chosen, half := drawScenario(seed, getVersion()), protocol.Half(1)
+		chosen.validatorCount, chosen.partitionCount, chosen.byzantineCount, chosen.byzantineHalf = 7, 1, 2, &half
+		chosen.faults, chosen.falseVoucherTime, chosen.loadDuration = nil, 6*time.Second, 9*time.Second
+		chosen.maxNetworkDelay, chosen.maxDiskDelay, chosen.options.Proposals.SplitMinOperations = time.Millisecond, time.Millisecond, 1
+		s := newSimulation(seed, chosen, nil)
+		countRoundChanges := func() uint64 {
+			return s.listNodes((*node).isHonest)[0].process.getReplica(0).Status().Consensus.Counters.RoundChanges
+		}
+		var countBefore uint64
+		s.scheduler.Schedule(chosen.falseVoucherTime, func() { countBefore = countRoundChanges() })
+		report, err := s.runScenario()
+		require.NoError(t, err, "seed %d", seed)
+		require.Greater(t, report.Counters[eventFalseVoucher], 5, "seed %d", seed)
+		require.Equal(t, countBefore+1, countRoundChanges(), "seed %d", seed)
+	}
+}

@@ -103,6 +103,7 @@ func (s *simulation) submitRandomOperation() {
 		return
 	}
 	s.operations = append(s.operations, s.signOperation(s.drawOperation()))
+	s.vouchForForgedCopy(s.operations[len(s.operations)-1])
 	s.submitOperation(s.operations[len(s.operations)-1], func() {})
 }
 

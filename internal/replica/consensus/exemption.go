@@ -19,7 +19,7 @@ type exemption struct {
 
 // computeExemption uses only what a vote signs, so all voters derive the same ring.
 // An exemption would save nothing at an inactive member, or at the leader, which
-// checks every operation at admission. Safety holds for any header.Leadership.
+// has checked every operation at admission or rarely casts a prepare vote. Safety holds for any header.Leadership.
 func computeExemption(committee *protocol.EpochRecord, header *protocol.Header, self protocol.MemberIndex) (result exemption) {
 	for member := range protocol.MemberIndex(len(committee.Members)) {
 		if !isActive(header, member) || member == header.Leadership.Leader {

@@ -41,6 +41,14 @@ func (v *Validation) MustCheckSignature(operationDigest protocol.Hash) bool {
 	return v.share.containsOperation(operationDigest)
 }
 
+// GetSignatureShare returns Validation.MustCheckSignature for the node's own proposal of header.
+func (m *Machine) GetSignatureShare(header *protocol.Header) func(operationDigest protocol.Hash) bool {
+	return m.computeSignatureShare(header).containsOperation
+}
+
+// GetRound returns the node's round at the current height.
+func (m *Machine) GetRound() protocol.Round { return m.position.Round }
+
 // canSplitChecks reports whether a proposal with SplitsChecks can expect a lock.
 // After a round change, the view of the voting members needs time to settle. So does
 // a member that has just resumed voting: a joiner may have voted only on one slow batch.

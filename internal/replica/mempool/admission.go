@@ -13,26 +13,33 @@ import (
 // It retains the operations, and forwards an admitted one to each proposer until it is certified or expires.
 func (p *Pool) Submit(operations []*protocol.Operation, done func(index int, result Result)) {
 	for index, operation := range operations {
-		if result, isDecided := p.admitOperation(operation, p.clients, []resultWaiter{{done, index}}); isDecided {
+		if result, isDecided := p.admitOperation(operation, p.clients, []resultWaiter{{done, index}}, nil); isDecided {
 			done(index, result)
 		}
 	}
 }
 
 // AddForwarded admits the operations of a peer, and retains copies of them. The pool must be open.
-func (p *Pool) AddForwarded(peer protocol.PublicKey, operations []protocol.Operation) {
+// checkedKeys is empty, or has the key under which the peer vouches for the signature of each operation.
+func (p *Pool) AddForwarded(peer protocol.PublicKey, operations []protocol.Operation, checkedKeys ...protocol.PublicKey) {
 	from := p.getSource(peer)
 	isRestricted := p.config.Now().Before(from.restrictedUntil)
 	for index := range operations {
 		if isRestricted && p.fillsRestrictedShare(from.usage) {
 			return
 		}
-		p.admitOperation(&operations[index], from, nil)
+		var checkedKey *protocol.PublicKey
+		if len(checkedKeys) > 0 {
+			checkedKey = &checkedKeys[index]
+		}
+		p.admitOperation(&operations[index], from, nil, checkedKey)
 	}
 }
 
-// admitOperation queues operation for its signature check, unless its result is already known.
-func (p *Pool) admitOperation(operation *protocol.Operation, from *source, waiters []resultWaiter) (result Result, isDecided bool) {
+// admitOperation queues operation for its signature check, unless its result is already known. checkedKey may be nil.
+func (p *Pool) admitOperation(
+	operation *protocol.Operation, from *source, waiters []resultWaiter, checkedKey *protocol.PublicKey,
+) (result Result, isDecided bool) {
 	if err := operation.ValidateFields(); err != nil {
 		return Result{Err: fmt.Errorf("%w: %w", ErrInvalidOperation, err)}, true
 	}
@@ -40,7 +47,8 @@ func (p *Pool) admitOperation(operation *protocol.Operation, from *source, waite
 		return Result{Err: fmt.Errorf("%w: chain %d is not in partition %d", ErrInvalidOperation, operation.Chain, p.header.Partition)}, true
 	}
 	request := engine.Request{Operation: operation, Digest: operation.ComputeDigest(p.network.ID)}
-	if original := p.findCopy(&request); original != nil {
+	original := p.findCopy(&request)
+	if original != nil && (!original.isVouched || from != p.clients) {
 		original.addWaiters(waiters)
 		// The first source must not be able to keep the operation behind its own backlog.
 		if original.checkTime.IsZero() && original.source != from && from.queuedCount < p.config.MaxOperations {
@@ -60,6 +68,7 @@ func (p *Pool) admitOperation(operation *protocol.Operation, from *source, waite
 	}
 	offered := &entry{Request: request, share: share, source: from, waiters: waiters, arrivalTime: p.config.Now(), isExcess: isExcess}
 	offered.isOfSelfRoutingRelay = isSelfRoutingRelay(sender)
+	offered.hasVoucher = checkedKey != nil && *checkedKey == request.Key && operation.Kind == protocol.OperationTransfer
 	if err := p.checkAdmission(offered, sender, pending); err != nil {
 		return Result{Err: err}, true
 	}
@@ -70,6 +79,9 @@ func (p *Pool) admitOperation(operation *protocol.Operation, from *source, waite
 			return Result{Err: fmt.Errorf("%w: %w", ErrInvalidOperation, err)}, true
 		}
 		offered.Operation = copied
+	}
+	if original != nil {
+		p.finishEntry(original, Result{}) // The client's copy replaces a vouched entry, which takes no waiters.
 	}
 	from.enqueueEntry(offered)
 	p.unverified[offered.Digest] = offered

@@ -145,7 +145,7 @@ func TestOnlyAConfirmedBlockExcusesALeaderThatLeavesOutAnOperation(t *testing.T)
 	const censorshipTimeout = 3 * time.Second
 	pool := newTestPool(t, 100, 1<<20)
 	start, isConfirmed := protocoltest.GenesisTime.Time(), true
-	pool.config.Forward = func(protocol.PublicKey, []*protocol.Operation) {}
+	pool.config.Forward = func(protocol.PublicKey, []engine.Request) {}
 	pool.config.IsChainBlocked = func(protocol.ChainID) bool { return true }
 	pool.config.IsChainConfirmedBlocked = func(protocol.ChainID) bool { return isConfirmed }
 	transfer := &protocol.Operation{Chain: 1, ID: pool.newID(), Kind: protocol.OperationTransfer, Legs: []protocol.Leg{{Recipient: 2, Amount: 1}}}

@@ -12,7 +12,7 @@ const MaxSuspectRequests = 64
 
 // Check is a group of operations whose authorization, and then whose keys, the caller verifies.
 type Check struct {
-	// Requests may be read from any goroutine.
+	// Requests may be read from any goroutine. It omits the vouched operations, and may be empty.
 	Requests []engine.Request
 	// FirstSuspect is the index from which the requests come from restricted peers. One invalid
 	// signature makes its whole group expensive, so the caller verifies those separately.
@@ -55,21 +55,27 @@ func (p *Pool) StartCheck(batchLimit int) *Check {
 		if taken.Operation.Change != nil {
 			changeCount++
 		}
+		if !isSuspect && p.canOmitCheck(taken) {
+			taken.isVouched = true
+			p.vouchedCount++
+		}
 		if isSuspect {
 			suspects = append(suspects, taken)
 		} else {
 			entries = append(entries, taken)
 		}
 	}
-	firstSuspect := len(entries)
 	entries = append(entries, suspects...)
 	if entries == nil {
 		return nil
 	}
-	p.check = &Check{Requests: make([]engine.Request, len(entries)), FirstSuspect: firstSuspect, entries: entries}
-	for index, taken := range entries {
-		p.check.Requests[index] = taken.Request
+	p.check = &Check{Requests: make([]engine.Request, 0, len(entries)), entries: entries}
+	for _, taken := range entries {
+		if !taken.isVouched {
+			p.check.Requests = append(p.check.Requests, taken.Request)
+		}
 	}
+	p.check.FirstSuspect = len(p.check.Requests) - len(suspects)
 	return p.check
 }
 
@@ -89,18 +95,26 @@ func (p *Pool) FinishCheck(results []error) {
 	entries := p.check.entries
 	p.check = nil
 	added := entries[:0]
-	for index, checked := range entries {
+	for _, checked := range entries {
+		var err error
+		if !checked.isVouched {
+			err, results = results[0], results[1:]
+		}
 		switch earlier := p.verified[checked.Digest]; {
 		case checked.isFinished:
-		case results[index] != nil:
-			// A correct peer forwards one too, if the chain's owner changes meanwhile.
+		case err != nil:
+			// A correct peer forwards one too, if the chain's owner changes meanwhile. It then names another key.
 			checked.source.restrictedUntil = p.config.Now().Add(forwarderRestriction)
-			p.finishEntry(checked, Result{Err: cmp.Or(checked.waivedRefusal, results[index])})
-		case earlier != nil:
+			checked.source.hasVouchedFalsely = checked.source.hasVouchedFalsely || checked.hasVoucher
+			p.finishEntry(checked, Result{Err: cmp.Or(checked.waivedRefusal, err)})
+		case earlier != nil && (!earlier.isVouched || checked.isVouched):
 			earlier.addWaiters(checked.waiters)
 			checked.waiters = nil
 			p.finishEntry(checked, Result{})
 		default:
+			if earlier != nil {
+				p.finishEntry(earlier, Result{})
+			}
 			delete(p.unverified, checked.Digest)
 			p.verified[checked.Digest], p.queue, added = checked, append(p.queue, checked), append(added, checked)
 			if p.config.IsChainBlocked(checked.Operation.Chain) || checked.isExcess && p.isBackpressured(checked.Operation) {

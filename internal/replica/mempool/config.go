@@ -55,8 +55,8 @@ type Config struct {
 	IsChainConfirmedBlocked func(protocol.ChainID) bool
 	// CheckResources, if set, returns an error while the node is short of disk or memory.
 	CheckResources func() error
-	// Forward sends operations to AddForwarded of another member's Pool.
-	Forward func(to protocol.PublicKey, operations []*protocol.Operation)
+	// Forward sends operations, whose signatures this node has checked with their keys, to AddForwarded of another member's Pool.
+	Forward func(to protocol.PublicKey, requests []engine.Request)
 }
 
 // Result is the answer to a submitted operation.

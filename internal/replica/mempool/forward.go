@@ -13,6 +13,9 @@ import (
 // all of them except proposed, which the current proposal has already.
 func (p *Pool) SetProposer(proposer protocol.PublicKey, proposed []engine.Request) {
 	p.proposer = proposer
+	if proposer != p.config.Self {
+		p.DropVouched()
+	}
 	if len(p.verified) == 0 {
 		return
 	}
@@ -27,11 +30,13 @@ func (p *Pool) forwardEntries(entries []*entry, to protocol.PublicKey) {
 	if len(entries) == 0 || to == p.config.Self || to.IsZero() {
 		return
 	}
-	operations := make([]*protocol.Operation, len(entries))
-	for index, forwarded := range entries {
-		operations[index] = forwarded.Operation
+	requests := make([]engine.Request, 0, len(entries))
+	for _, forwarded := range entries {
+		if !forwarded.isVouched {
+			requests = append(requests, forwarded.Request)
+		}
 	}
-	p.config.Forward(to, operations)
+	p.config.Forward(to, requests)
 }
 
 // Sweep ends the waiting operations that are decided, and forwards at most maxCount lost ones again.

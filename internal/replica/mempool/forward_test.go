@@ -22,9 +22,9 @@ func TestBusyLeaderGetsAgainOnlyWhatAWholeBatchHasPassedOver(t *testing.T) {
 		requests = append(requests, pool.StartCheck(100).Requests...)
 		pool.FinishCheck([]error{nil})
 	}
-	var forwarded []*protocol.Operation
+	var forwarded []engine.Request
 	pool.proposer = protocoltest.NewSigner("leader").PublicKey()
-	pool.config.Forward = func(_ protocol.PublicKey, operations []*protocol.Operation) {
+	pool.config.Forward = func(_ protocol.PublicKey, operations []engine.Request) {
 		forwarded = append(forwarded, operations...)
 	}
 	now = now.Add(time.Second)
@@ -35,5 +35,5 @@ func TestBusyLeaderGetsAgainOnlyWhatAWholeBatchHasPassedOver(t *testing.T) {
 	})
 	pool.Sweep(100, now, time.Minute)
 
-	require.Equal(t, []*protocol.Operation{requests[0].Operation}, forwarded)
+	require.Equal(t, requests[:1], forwarded)
 }

@@ -38,6 +38,10 @@ type Pool struct {
 	// blockedCount is the number of entries whose chain has no quorum, or that wait for backpressure to end. Each sweep corrects it.
 	blockedCount int
 
+	// vouchedCount is the number of entries with isVouched.
+	vouchedCount   int
+	trustsVouchers bool
+
 	proposer protocol.PublicKey
 	// servedTime is the earliest checkTime among the executed entries of one batch, and never falls. The latest would
 	// overstate the leader's progress, because it takes a resubmitted operation in the order of its first copy.
@@ -69,6 +73,8 @@ type entry struct {
 	waivedRefusal error
 	// isOfSelfRoutingRelay subjects the entry to relayOrder.
 	isOfSelfRoutingRelay bool
+	// hasVoucher is set if source has vouched for the signature under Key, and isVouched if that has replaced the check.
+	hasVoucher, isVouched bool
 }
 
 type resultWaiter struct {
@@ -135,7 +141,7 @@ func (p *Pool) CountUnverified() int { return p.count - len(p.verified) }
 // IsSignatureVerified reports whether a Check has covered the owner signature of check.
 func (p *Pool) IsSignatureVerified(check protocol.SignatureCheck) bool {
 	found := p.verified[check.Digest]
-	return found != nil && found.Operation.Change == nil && found.Key == check.Key && found.Operation.Signature == check.Signature
+	return found != nil && !found.isVouched && found.Operation.Change == nil && found.Key == check.Key && found.Operation.Signature == check.Signature
 }
 
 // SelectRequests returns the oldest verified operations, at most maxCount, without those of the chains
@@ -257,6 +263,9 @@ func (p *Pool) finishEntry(finished *entry, result Result) {
 	finished.isFinished = true
 	if finished.source != p.clients && !finished.checkTime.IsZero() {
 		p.checkedPeerCount--
+	}
+	if finished.isVouched {
+		p.vouchedCount--
 	}
 	for _, waiter := range finished.waiters {
 		waiter.done(waiter.index, result)

@@ -92,7 +92,7 @@ func TestRelayThatMixesRoutesKeepsTheirOrderAndStarvesNeither(t *testing.T) {
 func TestPaymentThatWaitsForItsRelayIsNotCensored(t *testing.T) {
 	const censorshipTimeout = 3 * time.Second
 	pool, ledger := newRelayPool(t)
-	pool.config.Forward = func(protocol.PublicKey, []*protocol.Operation) {}
+	pool.config.Forward = func(protocol.PublicKey, []engine.Request) {}
 	ledger.unforwarded[2] = true
 	pool.addRelayTransfer(t, 2, false)
 	pool.addRelayTransfer(t, 3, true)
@@ -113,7 +113,7 @@ func TestPaymentThatWaitsForItsRelayIsForwardedAgain(t *testing.T) {
 	pool.addRelayTransfer(t, 2, false)
 	pool.proposer = protocoltest.NewSigner("leader").PublicKey()
 	forwardedCount := 0
-	pool.config.Forward = func(_ protocol.PublicKey, operations []*protocol.Operation) { forwardedCount += len(operations) }
+	pool.config.Forward = func(_ protocol.PublicKey, operations []engine.Request) { forwardedCount += len(operations) }
 	now := protocoltest.GenesisTime.Time().Add(time.Minute)
 	pool.config.Now = func() time.Time { return now }
 

@@ -24,6 +24,8 @@ type source struct {
 	takenCount int
 	// restrictedUntil is the end of the peer's latest forwarderRestriction.
 	restrictedUntil time.Time
+	// hasVouchedFalsely is set once the peer has vouched for an invalid signature, which no correct peer does.
+	hasVouchedFalsely bool
 }
 
 type chainQueue struct {
