@@ -21,9 +21,11 @@ from pathlib import Path
 
 from checks import CHECKS
 from falsify import find_undetected_falsifications, has_all_candidates
-from faults import NETWORK_FAULTS, VALIDATOR_FAULTS, Faults
+from faults import EXCLUSIVE_FAULTS, NETWORK_FAULTS, VALIDATOR_FAULTS, Faults
+from listings import LISTING_CHECKS
 from model import Ledger
 from readers import Readers
+from reports import check_reports, collect_reports
 from session import TOPOLOGIES, ProgressError, Session
 from workload import Workload
 
@@ -37,7 +39,7 @@ def run_faults(session, faults, arguments):
     names = list(itertools.islice(itertools.cycle(names), arguments.rounds or len(names)))
     for index, name in enumerate(names):
         is_upgrade = arguments.upgrade and index == len(names) // 3
-        faults.run_round(generator, "kill_all" if is_upgrade and name == "replace_validator" else name, is_upgrade)
+        faults.run_round(generator, "kill_all" if is_upgrade and name in EXCLUSIVE_FAULTS else name, is_upgrade)
         if session.record["failures"]:
             return
         if is_upgrade:
@@ -83,6 +85,7 @@ def finish_run(session, workload):
                 f"the chains of {node['name']}", lambda node=node, request=request: session.record_call(node, "ListChains", request)
             )
     session.run_command("audit", "--node-timeout=60s")
+    collect_reports(session, workload)
 
 
 def stop_clients(session, readers):
@@ -123,7 +126,7 @@ def create_record(arguments, output_directory):
 def check_record(record, should_falsify):
     """Print the evidence and the violations of each check, and return the names of those that have failed."""
     ledger, failed_names = Ledger(record), []
-    for check in (*CHECKS, *[find_undetected_falsifications] * should_falsify):
+    for check in (*CHECKS, *LISTING_CHECKS, check_reports, *[find_undetected_falsifications] * should_falsify):
         counts = collections.Counter()
         violations = list(check(record, ledger, counts))
         print(f"{check.__name__}: {f'{len(violations)} VIOLATIONS' if violations else 'ok'} {dict(sorted(counts.items()))}")
@@ -152,7 +155,7 @@ def parse_arguments():
     parser.add_argument(
         "--falsify",
         action="store_true",
-        help="also require that the checks reject altered copies of the record, which needs a fault that stops a chain",
+        help="also require that the checks reject altered copies of the record, which needs wipe_all_in_turn and a fault that stops a chain",
     )
     parser.add_argument("network_flags", nargs="*", help='after "--", further flags of "cairn localnet up"')
     return parser.parse_args()

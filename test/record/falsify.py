@@ -5,6 +5,8 @@ import contextlib
 import itertools
 
 import checks
+import listings
+import reports
 from formats import get_kind
 from model import Ledger
 from session import CHAIN_COUNT
@@ -43,6 +45,20 @@ def list_falsifications(record):
             and (
                 method != "GetPayment"
                 or confirmation_times_ms.get((call["key"], call["request"]["id"]), call["start_ms"]) < call["start_ms"]
+            )
+        )
+
+    def select_held_outboxes():
+        """Return the listings that have a message from within a hold of delivery."""
+        return (
+            call["response"]
+            for call in calls
+            for start_ms, end_ms in record["delivery_holds"]
+            if call["method"] == "ListOutbox"
+            and call["end_ms"] < end_ms
+            and any(
+                entry["batchHeight"] and entry["timestampMs"] > start_ms + checks.TIMESTAMP_TOLERANCE_MS
+                for entry in call["response"]["entries"]
             )
         )
 
@@ -159,11 +175,48 @@ def list_falsifications(record):
                 lambda response: {"rows": response["rows"][1:]},
             ),
             (
+                "an outbox with a message that was never sent",
+                listings.check_outboxes,
+                (entry["message"] for response in select_responses("ListOutbox") for entry in response["entries"]),
+                lambda message: {"amount": message["amount"] + 1},
+            ),
+            ("an outbox without its undelivered messages", listings.check_outboxes, select_held_outboxes(), lambda _: {"entries": []}),
+            (
+                "a lost record",
+                listings.check_records,
+                (response for response in select_responses("ListRecords") if response["records"]),
+                lambda _: {"records": {}},
+            ),
+            (
+                "a statement that omits an event",
+                listings.check_events,
+                (item for items in select_responses("StreamStatement") for item in items if item.get("events")),
+                lambda response: {"events": response["events"][1:]},
+            ),
+            (
+                "a final error that is retryable",
+                listings.check_errors,
+                (result["error"] for result in results if checks.get_reason(result) == "CONFLICT"),
+                lambda _: {"retryable": True},
+            ),
+            (
                 "a payment in another batch",
                 checks.check_lookups,
                 (response["payment"] for response in select_responses("GetPayment")),
                 lambda payment: {"batchHeight": payment["batchHeight"] + 1},
             ),
+        )
+    ]
+
+
+def list_report_falsifications(record):
+    """The reports exist only after the load has ended."""
+    return [
+        Falsification(name, reports.check_reports, candidates, create_changes)
+        for name, candidates, create_changes in (
+            ("a receipt without its credit", (receipt["legs"][0] for receipt in record["receipts"]), lambda _: {"status": "sent"}),
+            ("a closing that omits a chain", record["closings"], lambda closing: {"balances": closing["balances"][1:]}),
+            ("an archive with another batch", record["verified_batches"], lambda _: {"header_hash": "00"}),
         )
     ]
 
@@ -182,7 +235,7 @@ def has_all_candidates(record):
 
 
 def find_undetected_falsifications(record, ledger, counts):
-    for name, check, candidates, create_changes in list_falsifications(record):
+    for name, check, candidates, create_changes in list_falsifications(record) + list_report_falsifications(record):
         item = next(iter(candidates), None)
         if item is None:
             yield f"the record has nothing to alter into {name}"

@@ -32,12 +32,16 @@ NETWORK_FAULTS = (
     "pause_majority",
     "wipe_beyond_f",
     "wipe_all_in_turn",
+    "roll_back_all",
+    "wipe_all_and_resume",
     "corrupt_snapshots",
     "wipe_archive",
     "stop_chain_on_quorum",
     "replace_validator",
     "reshard",
 )
+# These need governance or a still network, so they cannot run beside an upgrade.
+EXCLUSIVE_FAULTS = ("replace_validator", "roll_back_all", "wipe_all_and_resume")
 
 
 class Faults:
@@ -268,12 +272,67 @@ class Faults:
     def wipe_all_in_turn(self, _generator, indexes):
         """F1: no validator keeps the disk with which it has sent the undelivered payments."""
         self.apply_fault("hold-delivery", indexes)
+        hold_start_ms = get_time_ms()
         self.session.wait_for_batches(10)
         self.session.run_command("chain", "checkpoint", "--all")
         for start in range(0, len(indexes), self.fault_limit):
             self.apply_fault("wipe", indexes[start : start + self.fault_limit])
             self.session.wait_until_ready()
+        for node in self.session.list_validator_nodes():
+            for chain in STABLE_CHAINS[:3]:
+                self.session.record_call(node, "ListOutbox", {"chain": chain})
+        self.session.record["delivery_holds"].append((hold_start_ms, get_time_ms()))
         self.apply_fault("release-delivery", indexes)
+
+    def stop_certification(self, indexes):
+        """Split the network at an instant at which the archives have every batch, so that no validator's disk has the only copy."""
+
+        def list_heights():
+            statuses = map(self.session.get_status, self.session.nodes)
+            return {(item["partition"], item["batchHeight"]) for status in statuses for item in (status or {}).get("partitions", [])}
+
+        def try_split():
+            self.apply_fault("partition", indexes[: len(indexes) // 2])
+            time.sleep(1)
+            heights = list_heights()
+            time.sleep(1)
+            if len(heights) == self.session.partition_count and heights == list_heights():
+                return True
+            self.apply_fault("heal", indexes)
+            self.session.wait_for_batches()
+            return False
+
+        self.session.wait_until("equal batch heights without a quorum", try_split)
+
+    def roll_back_all(self, generator, indexes):
+        """Every validator returns to a backup beside current archives, which needs no governance."""
+        self.apply_fault("backup", indexes)
+        self.session.wait_for_batches(generator.choice((3, 60)))
+        self.stop_certification(indexes)
+        self.apply_fault("rollback", indexes)
+        self.probe_validator(generator, indexes[0], 0.5)
+        self.apply_fault("heal", indexes)
+        self.probe_validator(generator, indexes[0], 1)
+
+    def wipe_all_and_resume(self, generator, indexes):
+        """Every validator loses its disk at once, and governance accepts the archives' last batches."""
+        self.stop_certification(indexes)
+        self.apply_fault("wipe", indexes)
+        self.apply_fault("heal", indexes)
+        self.probe_validator(generator, indexes[0], 1)
+        admin_addresses = ",".join(node["addresses"]["admin"] for node in self.session.list_validator_nodes(indexes[0]))
+
+        def try_resume():
+            try:
+                statement = self.sign_proposal("resume")
+                self.session.run_command("resume", "submit", statement, "--admin", admin_addresses, uses_network=False)
+            except ProgressError as error:  # The commands refuse until every node has restored and reported.
+                self.session.log_message(" ".join(str(error).split())[-300:])
+                return False
+            return True
+
+        self.session.wait_until("the resume statement", try_resume)
+        self.probe_validator(generator, indexes[-1], 1)
 
     def corrupt_snapshots(self, generator, indexes):
         """Wipe a validator while all others serve altered snapshots."""
@@ -306,13 +365,17 @@ class Faults:
         path.write_text(private_key)
         return path
 
-    def change_committee(self, *flags):
-        proposal = self.session.network_directory / "change.json"
+    def sign_proposal(self, command, *flags):
+        """Write the proposal of a governance command, sign it with every key, and return its file."""
+        proposal = self.session.network_directory / f"{command}.json"
         proposal.unlink(missing_ok=True)
-        self.session.run_command("committee", "propose", *flags, "--output", proposal)
+        self.session.run_command(command, "propose", *flags, "--output", proposal)
         for key in self.session.keyring["governance_keys"]:
-            self.session.run_command("committee", "sign", proposal, "--key", self.write_key_file(key), uses_network=False)
-        self.session.run_command("committee", "submit", proposal, "--force")
+            self.session.run_command(command, "sign", proposal, "--key", self.write_key_file(key), uses_network=False)
+        return proposal
+
+    def change_committee(self, *flags):
+        self.session.run_command("committee", "submit", self.sign_proposal("committee", *flags), "--force")
         self.session.refresh_committees()
 
     def upgrade_protocol(self, delay_seconds):

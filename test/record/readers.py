@@ -2,6 +2,7 @@
 
 import base64
 import contextlib
+import hashlib
 import time
 import uuid
 
@@ -15,6 +16,7 @@ HISTORY_READER_COUNT = 3
 RETRY_DELAY_SECONDS = 0.05
 # Errors after which the same request must not be repeated. A valid cursor never gets one while an archive has all history.
 PERMANENT_REASONS = ("ERROR_REASON_INVALID_REQUEST", "ERROR_REASON_PRUNED", "ERROR_REASON_UNKNOWN_CHAIN")
+PAYMENT_ROW_KINDS = ("SENT", "RECEIVED", "FORWARDED", "REFUND_SENT", "REFUND_RECEIVED")
 
 
 class Readers:
@@ -55,9 +57,13 @@ class Readers:
                 ("GetChains", {"partition": partition, "chains": chains[:2]}),
                 ("GetRecord", {"chain": chain, "key": formats.encode_base64(b"key %d" % generator.randrange(4))}),
                 ("GetPosition", {"partition": partition}),
+                ("ListOutbox", {"chain": chain}),
+                ("ListRecords", {"chain": chain}),
             )
         )
-        response = self.session.record_call(node, method, request | {"options": options})
+        response = self.session.record_call(
+            node, method, request | {"options": options}, convert_response=summarize_records if method == "ListRecords" else None
+        )
         if response and method == "GetChain":
             self.workload.observed_owners[chain] = response["chain"]["owner"]
 
@@ -89,7 +95,10 @@ class Readers:
                 request = {"chain": chain, "fromMs": from_ms, "toMs": min(from_ms + generator.randint(1, 3000), get_time_ms() + 100)}
                 if legs and generator.random() < 0.5:
                     request["reference"] = legs[0]["reference"]
-                self.session.record_call(node, "StreamStatement", request, is_stream=True)
+                elif generator.random() < 0.7:
+                    request["includeEvents"] = True
+                convert_response = separate_events if request.get("includeEvents") else None
+                self.session.record_call(node, "StreamStatement", request, is_stream=True, convert_response=convert_response)
 
     def follow_stream(self, method, create_request, handle_response, purpose):
         """Follow a stream, and resume it on another node after a failure or a random time."""
@@ -157,6 +166,24 @@ class Readers:
                 watch["updates"].append(source | {"chain": update["chain"], "batch_height": update["batchHeight"], "blocks": blocks})
 
         self.follow_stream(method, create_request, store_updates, f"{method} of {chains}")
+
+
+def summarize_records(response):
+    """Keep the records that the workload writes, and only a digest of those of genesis, which fit one page."""
+    records = {item["key"]: item["value"] for item in response["records"]}
+    written = {key: records.pop(key) for key in list(records) if base64.b64decode(key).startswith(b"key ")}
+    return response | {"records": written, "genesisDigest": hashlib.sha256(repr(records).encode()).hexdigest()}
+
+
+def separate_events(responses):
+    return [
+        response
+        | {
+            "rows": [row for row in response["rows"] if formats.get_kind(row) in PAYMENT_ROW_KINDS],
+            "events": [row for row in response["rows"] if formats.get_kind(row) not in PAYMENT_ROW_KINDS],
+        }
+        for response in responses
+    ]
 
 
 def summarize_block(block):

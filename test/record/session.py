@@ -15,6 +15,7 @@ CHAIN_COUNT = 64
 GENESIS_BALANCE = 10**6
 RELAYS = (1, 2)
 OPERATION_TTL_SECONDS = 15
+OUTCOME_RETENTION_SECONDS = 3 * OPERATION_TTL_SECONDS
 RECOVERY_DELAY_SECONDS = 2
 PROGRESS_TIMEOUT_SECONDS = 120
 TOPOLOGIES = {
@@ -32,7 +33,7 @@ NETWORK_FLAGS = [
     "--checkpoint-interval=3s",
     "--savepoint-interval=1s",
     f"--operation-ttl={OPERATION_TTL_SECONDS}s",
-    f"--outcome-retention={3 * OPERATION_TTL_SECONDS}s",
+    f"--outcome-retention={OUTCOME_RETENTION_SECONDS}s",
     "--batch-interval=60ms",
     "--internal-option=storage.segment_bytes=100000",
     "--cores-per-node=2",
@@ -65,6 +66,10 @@ class Session:
             "watches": [],
             "streamed_batches": [],
             "outages": [],
+            "delivery_holds": [],
+            "receipts": [],
+            "closings": [],
+            "verified_batches": [],
             "faults": [],
             "failures": [],
         }
@@ -159,9 +164,11 @@ class Session:
                 self.unresponsive_until[node["addresses"]["api"]] = time.monotonic() + 2
         return call | {"end_ms": get_time_ms()}
 
-    def record_call(self, node, method, request, is_stream=False):
+    def record_call(self, node, method, request, is_stream=False, convert_response=None):
         """Make a call, record it unless its connection has failed, and return its response or None."""
         call = self.send_request(node, method, request, is_stream)
+        if convert_response and "response" in call:
+            call["response"] = convert_response(call["response"])
         if call.get("error", {}).get("reason") != "TRANSPORT":
             self.record["calls"].append(call)
         return call.get("response")
