@@ -138,7 +138,7 @@ func printAudit(output io.Writer, genesis *protocol.Genesis, report *audit.Repor
 		counts.Nodes-len(report.UncheckedNodes), counts.Nodes, counts.Batches, counts.Operations, counts.ConsumedMessages,
 		counts.ClientPayments, counts.ClientReads, counts.Votes)
 	for _, node := range report.UncheckedNodes {
-		fmt.Fprintf(output, "Not checked: %s at %s: %s\n", node.Name, node.Address, node.Reason)
+		fmt.Fprintf(output, "Not checked: %v\n", node)
 	}
 	if !report.Since.IsZero() {
 		fmt.Fprintf(output, "Continued from the closing at %s.\n", formatTimestamp(report.Since.UnixMilli()))

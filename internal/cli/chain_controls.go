@@ -41,9 +41,10 @@ func newChainControlsCommand() *cobra.Command {
 		}
 		return printResult(command, report, func(output io.Writer) {
 			fmt.Fprintf(output, "record bytes\t%d\nunpaid bytes per hour\t%d\n", report.RecordBytes, report.UnpaidBytesPerHour)
-			fmt.Fprintf(output, "placeholders per hour\t%d\n", report.PlaceholdersPerHour)
-			if report.LiveKeys > 0 {
+			if report.LiveKeys > 0 { // Protocol version 4 has no placeholders.
 				fmt.Fprintf(output, "live keys\t%d\nhold bytes\t%d\n", report.LiveKeys, report.HoldBytes)
+			} else {
+				fmt.Fprintf(output, "placeholders per hour\t%d\n", report.PlaceholdersPerHour)
 			}
 			fmt.Fprintf(output, "subscription policy\t%s\napproved subscribers\t%v\n", report.SubscriptionPolicy, report.ApprovedSubscribers)
 		})

@@ -123,6 +123,9 @@ func (c *connection) submitWithKeys(ctx context.Context, operation *client.Opera
 		if failure.Is(client.ErrExpired) || failure.Reason == cairnv1.ErrorReason_ERROR_REASON_INVALID_REQUEST {
 			err = errors.Join(err, c.checkLocalClock(ctx, operation.Chain))
 		}
+		if failure.Is(client.ErrInvalidSignature) {
+			err = errors.Join(err, c.checkNetworkID(ctx))
+		}
 	case result.DeclineReason == protocol.ResultKeyConflict.String():
 		err = fmt.Errorf("operation %v was declined: %s: operation %v has used the idempotency key with other fields", report.ID, result.DeclineReason, result.FirstID)
 	case result.DeclineReason == protocol.ResultHoldExceeded.String():
@@ -208,6 +211,14 @@ func describeLegs(legs []client.Leg, credits []*cairnv1.CreditResult) []legRepor
 		}
 	}
 	return reports
+}
+
+// checkNetworkID returns an error if the nodes have another network ID than the genesis file, because signatures cover that ID.
+func (c *connection) checkNetworkID(ctx context.Context) error {
+	if err := c.DiscoverNodes(ctx); errors.Is(err, client.ErrInvalidProof) {
+		return fmt.Errorf("genesis.json is edited or belongs to another network: %w", err)
+	}
+	return nil // The caller reports the operation's own error.
 }
 
 // checkLocalClock returns an error if this machine's clock, which new operation IDs carry, differs from certified time.

@@ -3,6 +3,7 @@ package operations
 import (
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -93,4 +94,15 @@ func TestExpiredOperationNamesAWrongClock(t *testing.T) {
 	require.NoError(t, err)
 
 	requireFailure(t, "behind the network's", "pay --from 1 --to 2 --amount 1 --network", network.Path)
+}
+
+func TestRefusedSignatureNamesAnEditedGenesisFile(t *testing.T) {
+	t.Parallel()
+	network := harness.Launch(t, harness.DefaultSpec())
+	genesisFile := filepath.Join(network.Path, "genesis.json")
+	document, err := os.ReadFile(genesisFile)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(genesisFile, []byte(strings.Replace(string(document), `"name": "`, `"name": "edited-`, 1)), 0o600))
+
+	requireFailure(t, "genesis.json is edited or belongs to another network", "pay --from 1 --to 2 --amount 1 --network", network.Path)
 }

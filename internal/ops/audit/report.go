@@ -80,6 +80,11 @@ type UncheckedNode struct {
 	Reason  string `json:"reason"`
 }
 
+// String returns the node's name and address, and the reason.
+func (n UncheckedNode) String() string {
+	return fmt.Sprintf("%s at %s: %s", n.Name, n.Address, n.Reason)
+}
+
 // Counts gives the amount of evidence that an audit examined.
 type Counts struct {
 	Nodes            int `json:"nodes"`

@@ -54,7 +54,11 @@ func (a *auditor) surveyNodes(ctx context.Context) error {
 	a.hasFullModel = !a.options.StateOnly
 	for _, p := range a.partitions {
 		if len(p.hosts) == 0 {
-			return fmt.Errorf("no node serves partition %d: %+v", p.id, a.report.UncheckedNodes[:min(4, len(a.report.UncheckedNodes))])
+			err := fmt.Errorf("no node serves partition %d", p.id)
+			for _, unchecked := range a.report.UncheckedNodes[:min(4, len(a.report.UncheckedNodes))] {
+				err = fmt.Errorf("%w; %v", err, unchecked)
+			}
+			return err
 		}
 		slices.SortFunc(p.hosts, func(x, y host) int { return cmp.Compare(y.status.BatchHeight, x.status.BatchHeight) })
 		if height := protocol.BatchHeight(p.hosts[0].status.BatchHeight); height < p.start.height {
