@@ -5,6 +5,9 @@ package eventloop
 // waits here leaves processors to votes and to urgent runners. See docs/internals/architecture.md#concurrency.
 type Limiter chan struct{}
 
+// maxWorkersPerSlot bounds the goroutines of one urgent RunParallel. They cover every core, and leave threads for other work.
+const maxWorkersPerSlot = 2
+
 // NewLimiter returns a Limiter for slotCount concurrent calls.
 func NewLimiter(slotCount int) Limiter { return make(Limiter, slotCount) }
 

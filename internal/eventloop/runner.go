@@ -166,7 +166,7 @@ func (r *Runner) RunParallel(count int, work func(index int)) {
 	}
 	isUrgent := r.isUrgent.Load()
 	callerHasSlot := r.limiter.acquireSlot(!isUrgent)
-	for range min(count, runtime.GOMAXPROCS(0)) - 1 {
+	for range min(count, runtime.GOMAXPROCS(0), maxWorkersPerSlot*cap(r.limiter)) - 1 {
 		if hasSlot := r.limiter.acquireSlot(false); hasSlot || isUrgent {
 			if !r.startWork(func() { claimWork(hasSlot) }) {
 				claimWork(hasSlot)

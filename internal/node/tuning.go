@@ -69,8 +69,14 @@ const minFreeDiskDivisor = 20
 // oneCoreVoteTreeMembers is the committee size from which messages take most of the time of a leader with one core.
 const oneCoreVoteTreeMembers = 25
 
-// maxSpareThreads bounds the default of Threads above the number of cores.
+// maxSpareThreads are for short tasks, such as votes and reads.
 const maxSpareThreads = 2
+
+// countThreads returns the default of RuntimeOptions.Threads. Each partition can build a batch beside the compute slots. If those occupy
+// every thread, Go stops polling the network, and votes wait for 10 ms. One core gains nothing from more threads. See journal/capacity.md.
+func countThreads(coreCount, partitionCount int) int {
+	return coreCount + min(coreCount, maxSpareThreads) + min(partitionCount, 2*(coreCount-1))
+}
 
 // maxCores is read before a node sets GOMAXPROCS. The runtime rounds a container's quota up, and to at least 2.
 var (
@@ -139,7 +145,7 @@ func ResolveTuning(configuration config.Node, partitionCount int) (Tuning, error
 			MaxLiveHeapBytes: uint64(liveHeapPercent * percentBytes),
 			keyCacheBytes:    keyCachePercent * percentBytes,
 			MinFreeDiskBytes: 1 << 30,
-			Threads:          coreCount + min(coreCount, maxSpareThreads),
+			Threads:          countThreads(coreCount, partitionCount),
 			TimeSlice:        500 * time.Microsecond,
 			ComputeSlots:     coreCount - coreCount/4,
 

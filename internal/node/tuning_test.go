@@ -85,3 +85,11 @@ func TestTuningAndInternalOptionsSetTheirFields(t *testing.T) {
 	require.Equal(t, 7*time.Second, tuning.Peer.DialTimeout)
 	require.Equal(t, 4096, tuning.Storage.SegmentBytes)
 }
+
+func TestThreadsCoverTheBuildsOfAllPartitions(t *testing.T) {
+	for _, test := range []struct{ coreCount, partitionCount, expected int }{
+		{1, 1, 2}, {1, 6, 2}, {2, 2, 6}, {4, 1, 7}, {4, 6, 12}, {4, 24, 12}, {32, 6, 40},
+	} {
+		require.Equal(t, test.expected, countThreads(test.coreCount, test.partitionCount), "%+v", test)
+	}
+}

@@ -13,6 +13,8 @@ const (
 	openFileDivisor = 4
 	// readSlotDivisor applies to the threads of a validator that read history for one client.
 	readSlotDivisor = 4
+	// spareReadSlots is the number of threads above the cores that count towards the read slots.
+	spareReadSlots = 2
 	// requestMemoryDivisor applies to the requests from their arrival until their answer.
 	requestMemoryDivisor = 8
 	// memoryDivisor applies to each of: connections, calls, the two kinds of stream, and responses.
@@ -61,6 +63,9 @@ func newBudgets(limits Limits, isArchive bool) *budgets {
 	maxHistoryStreams := min(maxConnections-maxConnections/8, countSlots(historyStreamBytes))
 	requestBytes := limits.MemoryBytes / requestMemoryDivisor
 	readSlotCount := runtime.GOMAXPROCS(0)
+	if limits.Cores > 0 { // The process has further threads for its partitions.
+		readSlotCount = min(readSlotCount, int(math.Ceil(limits.Cores))+spareReadSlots)
+	}
 	if !isArchive {
 		readSlotCount = max(readSlotCount/readSlotDivisor, 1)
 	}
