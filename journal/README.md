@@ -45,7 +45,7 @@ An entry without a note applies to every protocol version. The code of versions 
 | [Version 4 on 40 machines, again](version-4-second-measurement.md) | Version 4 |
 | [The hard cases on 40 machines](version-4-hard-cases.md) | Version 4 |
 | [Version 4 on 480 small machines](version-4-on-small-machines.md) | Version 4 |
-| [Version 4 on 40 machines](version-4-on-40-machines.md) | Superseded by the second measurement |
+| [Version 4 on 40 machines](version-4-on-40-machines.md) | Superseded by [the second measurement](version-4-second-measurement.md) |
 | [Where a version 4 joiner's CPU time goes](version-4-joiner-cost.md) | Version 4 |
 | [The published figures of versions 2 and 3](figures-of-versions-2-and-3.md) | Superseded by the manual's |
 
@@ -208,10 +208,10 @@ An entry without a note applies to every protocol version. The code of versions 
 | [Bugs that tests found](bugs-found.md) | |
 | [Faults that other ledgers shipped, and their tests](peer-bugs.md) | |
 | [Expected failures for the open bugs](known-bug-scripts.md) | |
-| [The promise check](promise-check.md) | |
-| [The promise check for protocol version 2](promise-check-version-2.md) | |
-| [The promise check after the rewrite of the node](promise-check-rewrite.md) | |
-| [The promise check on separate machines, with power loss](promise-check-separate-machines.md) | |
+| [The promise check](promise-check.md) | Version 1. Superseded by [promises-of-version-4](promises-of-version-4.md) |
+| [The promise check for protocol version 2](promise-check-version-2.md) | Version 2 |
+| [The promise check after the rewrite of the node](promise-check-rewrite.md) | Versions 1 to 3 |
+| [The promise check on separate machines, with power loss](promise-check-separate-machines.md) | Versions 1 to 3 |
 | [Ten minutes of faults on separate machines](ten-minute-fault-run.md) | |
 | [The timeout of seed 8803 with race-built nodes](race-build-timeout.md) | |
 | [Changes to fault tests](test-changes.md) | |

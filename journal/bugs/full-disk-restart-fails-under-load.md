@@ -1,6 +1,6 @@
 # Open: a restart on a full disk can stop again, although the archive is running
 
-- **Found by** the lead model, in runs of every reproduction script at a load average above 100.
+- **Found by** a model, in runs of every reproduction script at a load average above 100.
 - **Symptom.** A validator's log has filled its 192 MiB disk while the archive was down, and 75 MiB of state change meanwhile. With the archive back, two restarts each stop with ENOSPC, and about 100 MiB of logs remain.
   That happened in 4 of 43 runs, and in none of 23 runs of 18c4dd6. Those counts neither show nor exclude a regression.
 - **Cause** (from the node log of one run). The node's latest savepoint replayed from 47 batches before the log's end, against 15 before the savepoint in a passing run. Pruning keeps that part of the log,

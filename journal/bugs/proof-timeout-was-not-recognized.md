@@ -1,6 +1,6 @@
 # The client did not recognize some timeouts of proofs, and filled its lookup slots
 
-**Found by** the lead model, from one failure of `TestResultsAreConfirmedInGroupsWhenProofsTimeOut` on a busy machine.
+**Found by** a model, from one failure of `TestResultsAreConfirmedInGroupsWhenProofsTimeOut` on a busy machine.
 
 **Symptom.** Under overload, results waited another 10 s and then occupied every slot for history lookups, before the client confirmed them in groups.
 

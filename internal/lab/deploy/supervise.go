@@ -199,7 +199,7 @@ func (p *nodeProcess) waitForExit(run *nodeRun) {
 	if run != nil {
 		<-run.exited
 		p.processID.Store(0)
-		p.logger.Warn("exited", "error", run.exitErr)
+		p.logger.Warn("exited", "error", run.exitErr, "log", filepath.Join(p.directory, LogFile))
 	}
 }
 
