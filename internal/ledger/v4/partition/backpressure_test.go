@@ -99,36 +99,58 @@ func TestPayrollsThatWaitForRoomDisplaceNoPayment(t *testing.T) {
 	require.Equal(t, partition.OperationExecuted, n.getOperationStatus(payment))
 }
 
-// Every joiner runs the same code, so a bug in the rebuild gives a quorum the same gap.
+// Every joiner runs the same code, so a bug in the rebuild gives a quorum the same gap. A refused chain does not show whose messages that lacks.
 func TestRecordThatLacksAMessageIsNeitherProposedNorSigned(t *testing.T) {
-	n, merchant := checkpointUndeliveredPayments(t)
-	joiner := n.copyReplica(n.getReplica(0, merchant), restoreOptions{alterSnapshot: func(snapshot *v4.Snapshot) {
-		if snapshot.Chain == merchant {
-			snapshot.Unfinished = slices.Delete(snapshot.Unfinished, 1234, 1235)
-		}
-	}})
-	n.now = n.now.Add(n.network.CheckpointInterval)
-	payment := n.submitTransfer(merchant, newLegs(1, 100, 1)...)
-	proposed := n.buildBatch(joiner, &partition.Input{Epoch: n.epoch, Operations: n.pending[joiner.config.Partition]})
-	complete := n.getReplica(0, merchant)
-	require.NoError(t, complete.Execute(&complete.execution, proposed.decodeProposal(t, n, &complete.batch)))
-	require.Equal(t, payment.ID, getBlock(&complete.batch.Body, merchant).Operations[0].Operation.ID)
+	for name, hasRefusedChain := range map[string]bool{"alone": false, "beside a refused chain": true} {
+		t.Run(name, func(t *testing.T) {
+			n, merchant := checkpointUndeliveredPayments(t)
+			options := restoreOptions{alterSnapshot: func(snapshot *v4.Snapshot) {
+				if snapshot.Chain == merchant {
+					snapshot.Unfinished = slices.Delete(snapshot.Unfinished, 1234, 1235)
+				}
+			}}
+			if hasRefusedChain {
+				options.refused = []protocol.ChainID{n.findOtherAccount(merchant)}
+			}
+			joiner := n.copyReplica(n.getReplica(0, merchant), options)
+			n.now = n.now.Add(n.network.CheckpointInterval)
+			payment := n.submitTransfer(merchant, newLegs(1, 100, 1)...)
+			proposed := n.buildBatch(joiner, &partition.Input{Epoch: n.epoch, Operations: n.pending[joiner.config.Partition]})
+			complete := n.getReplica(0, merchant)
+			require.NoError(t, complete.Execute(&complete.execution, proposed.decodeProposal(t, n, &complete.batch)))
+			require.Equal(t, payment.ID, getBlock(&complete.batch.Body, merchant).Operations[0].Operation.ID)
 
-	// A faulty leader states the record that the joiner has.
-	getBlock(&complete.batch.Body, merchant).Checkpoint = v4.CheckpointFlag
-	excluded, err := joiner.ListExcludedOfDerivedBatch(&proposed.header, n.epoch, &complete.batch.Body)
-	require.NoError(t, err)
-	require.Equal(t, []protocol.ChainID{merchant}, excluded)
+			// A faulty leader states the record that the joiner has.
+			getBlock(&complete.batch.Body, merchant).Checkpoint = v4.CheckpointFlag
+			excluded, err := joiner.ListExcludedOfDerivedBatch(&proposed.header, n.epoch, &complete.batch.Body)
+			require.NoError(t, err)
+			require.Equal(t, []protocol.ChainID{merchant}, excluded)
+		})
+	}
 }
 
-func TestRefusedChainDoesNotPreventTheCheckpointsOfOthers(t *testing.T) {
+// findOtherAccount returns another account of the partition of chain.
+func (n *testNetwork) findOtherAccount(chain protocol.ChainID) protocol.ChainID {
+	return slices.DeleteFunc(n.listAccounts(n.network.PartitionOf(chain), 2), func(other protocol.ChainID) bool { return other == chain })[0]
+}
+
+func TestRefusedChainDelaysTheCheckpointsOfOthersOnlyUntilItsMessagesAreFetched(t *testing.T) {
 	n, merchant := checkpointUndeliveredPayments(t)
-	id := n.network.PartitionOf(merchant)
-	joiner := n.copyReplica(n.nodes[0][id], restoreOptions{refused: []protocol.ChainID{merchant}})
+	id, other := n.network.PartitionOf(merchant), n.findOtherAccount(merchant)
+	complete := n.nodes[0][id]
+	joiner := n.copyReplica(complete, restoreOptions{refused: []protocol.ChainID{merchant}})
 	n.nodes[1][id] = joiner
-	require.True(t, joiner.Streams().HasGap())
-	other := slices.DeleteFunc(n.listAccounts(id, 2), func(chain protocol.ChainID) bool { return chain == merchant })[0]
-	batch := n.certifyBatch(id, 1, &partition.Input{Epoch: n.epoch, Checkpoints: []protocol.ChainID{other}})
-	require.True(t, getBlock(&batch.Body, other).IsCheckpoint())
+	input := &partition.Input{Epoch: n.epoch, Checkpoints: []protocol.ChainID{other}}
+	require.Empty(t, n.certifyBatch(id, 1, input).Blocks)
+
+	for destination := range protocol.PartitionID(n.network.PartitionCount) {
+		for request, found := joiner.Streams().BuildRepairRequest(destination); found; request, found = joiner.Streams().BuildRepairRequest(destination) {
+			hasProgressed, err := joiner.Streams().ApplyRepair(complete.Streams().BuildRepair(&request))
+			require.NoError(t, err)
+			require.True(t, hasProgressed)
+		}
+	}
+	require.Error(t, joiner.CheckAvailable(merchant))
+	require.True(t, getBlock(&n.certifyBatch(id, 1, input).Body, other).IsCheckpoint())
 	require.Empty(t, joiner.execution.ListExcluded())
 }

@@ -268,7 +268,7 @@ func (b *builder) addOperations() {
 }
 
 func (b *builder) addCheckpoints() {
-	if b.execution.partition.hasUnexplainedGap() {
+	if !b.execution.partition.canConfirmRecords() {
 		return
 	}
 	for _, chain := range b.plan.Chains {

@@ -71,7 +71,7 @@ func (b *blockBuilder) buildBlock(block *v4.Block, slot rows.Slot, candidates []
 	block.Previous, block.PreviousBatch = v4.TruncateParentHash(block.Chain, b.draft.BlockHash), b.draft.BatchHeight
 	hasInputs := len(block.Consumed)+len(block.Operations) > 0
 	if candidates[len(candidates)-1].kind == candidateCheckpoint ||
-		hasInputs && e.partition.schedule.prefersCheckpoint(&b.draft.Row, e.header.Timestamp, b.builder.plan) && !e.partition.hasUnexplainedGap() {
+		hasInputs && e.partition.schedule.prefersCheckpoint(&b.draft.Row, e.header.Timestamp, b.builder.plan) && e.partition.canConfirmRecords() {
 		block.Checkpoint = v4.CheckpointFlag // The execution chooses the form.
 	}
 	return nil

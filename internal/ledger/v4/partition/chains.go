@@ -25,9 +25,7 @@ type chainSet struct {
 	unavailable map[protocol.ChainID]error
 	// missedBlocks holds the hash of an unavailable chain's latest block, if its row does not reflect that block.
 	missedBlocks map[protocol.ChainID]v4.Hash
-	// refusedAtRestore holds the unavailable chains whose unfinished records the rebuild of the streams has lacked.
-	refusedAtRestore map[protocol.ChainID]error
-	pages            Pages
+	pages        Pages
 }
 
 func newChainSet(pages Pages) chainSet {

@@ -263,7 +263,7 @@ func (e *Execution) sendMessages() error {
 
 // matchRecord derives the unfinished record of a checkpoint that has sent ownCount messages. A pending message never prevents it (P4).
 func (e *Execution) matchRecord(c *change, block *v4.Block, ownCount int) error {
-	c.isRecordUnconfirmed = e.partition.hasUnexplainedGap()
+	c.isRecordUnconfirmed = !e.partition.canConfirmRecords()
 	c.recordStart = len(e.records)
 	e.records = e.streams.AppendUnfinished(e.records, block.Chain)
 	c.recordEnd = len(e.records)
@@ -276,7 +276,7 @@ func (e *Execution) matchRecord(c *change, block *v4.Block, ownCount int) error 
 	switch {
 	case matchField(e, &block.Checkpoint, form) && matchField(e, &block.Unfinished, listed):
 		return nil
-	case !e.partition.streams.HasGap():
+	case !c.isRecordUnconfirmed:
 		return newBatchError("checkpoint has form %d and record %v, expected %d and %v", block.Checkpoint, block.Unfinished, form, listed)
 	}
 	c.isRecordTrusted, c.unfinished = true, block.Unfinished

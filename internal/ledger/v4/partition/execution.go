@@ -110,7 +110,7 @@ func (e *Execution) Streams() *stream.Update { return &e.streams }
 func (e *Execution) ListExcluded() (excluded []protocol.ChainID) {
 	for index := range e.changes {
 		c, chain := &e.changes[index], e.Batch.Blocks[index].Chain
-		if !c.isExecuted || c.isRecordTrusted || c.isRecordUnconfirmed || e.partition.chains.checkAvailable(chain) != nil {
+		if !c.isExecuted || c.isRecordUnconfirmed || e.partition.chains.checkAvailable(chain) != nil {
 			excluded = append(excluded, chain)
 		}
 	}

@@ -67,7 +67,7 @@ func (p *Partition) IterateUncovered(yield func(UncoveredChain) bool) {
 
 // HasDueCheckpoints reports whether a batch that is built at timestamp, with skip as Input.Skip, needs no input to have a checkpoint.
 func (p *Partition) HasDueCheckpoints(timestamp protocol.Timestamp, skip func(protocol.ChainID) bool) bool {
-	if p.hasUnexplainedGap() {
+	if !p.canConfirmRecords() {
 		return false
 	}
 	for chain := range p.schedule.iterateDue(timestamp) {

@@ -167,7 +167,6 @@ func (p *Partition) FinishRepair(r *Repair) error {
 	}
 	delete(p.chains.unavailable, chain)
 	delete(p.chains.missedBlocks, chain)
-	delete(p.chains.refusedAtRestore, chain)
 	p.streams.RestoreMessages(r.messages)
 	return nil
 }

@@ -2,7 +2,6 @@ package partition
 
 import (
 	"fmt"
-	"maps"
 	"sync"
 
 	"github.com/corvane-pay/cairn/internal/ledger/v4/account"
@@ -179,7 +178,6 @@ func (r *Restorer) SetChains(tree *manifest.Tree, table *rows.Table, unavailable
 		p.chains.setRecordsRoot(added.chain, added.root)
 	}
 	r.roots = nil
-	p.chains.refusedAtRestore = maps.Clone(unavailable)
 	for chain, cause := range unavailable {
 		p.chains.disableChain(chain, cause)
 	}
@@ -244,11 +242,9 @@ func (r *Restorer) replayBlocks(body *v4.Body) {
 	}
 }
 
-// hasUnexplainedGap reports a gap that no refused chain accounts for. Any chain's unfinished record may then lack a
-// message, and a checkpoint with that record would drop the last copy of it.
-func (p *Partition) hasUnexplainedGap() bool {
-	return len(p.chains.refusedAtRestore) == 0 && p.streams.HasGap()
-}
+// canConfirmRecords reports that every stream matches its accumulator, which is the only proof that an unfinished record is
+// complete. A gap does not show whose messages it lacks, and a checkpoint without one of them would drop its last copy.
+func (p *Partition) canConfirmRecords() bool { return !p.streams.HasGap() }
 
 // Finish returns the partition at the pivot. It has compared each rebuilt stream with its certified
 // accumulator, and Streams().ListGaps reports every message that it lacks (F1). r is unusable afterwards.
