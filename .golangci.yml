@@ -128,6 +128,7 @@ linters:
             - github.com/corvane-pay/cairn/internal/hostdial$
             - github.com/corvane-pay/cairn/internal/cpucache$
             - github.com/corvane-pay/cairn/internal/hugepage$
+            - github.com/corvane-pay/cairn/internal/multihash$
             - github.com/corvane-pay/cairn/internal/async$
             - github.com/corvane-pay/cairn/internal/ledger/chain$
             - github.com/corvane-pay/cairn/internal/fault$

@@ -8,6 +8,7 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 )
 
 func generateNumbers(count int, drawWidth func(*rand.Rand) int) (content []byte) {
@@ -59,5 +60,13 @@ func FuzzColumn(f *testing.F) {
 			require.NoError(t, err)
 			require.True(t, bytes.Equal(data, restored))
 		}
+	})
+}
+
+func TestSplitIDLosesNothing(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		id, baseTime := [16]byte(rapid.SliceOfN(rapid.Byte(), 16, 16).Draw(t, "id")), rapid.Int64().Draw(t, "baseTime")
+		number, random := SplitID(id, baseTime)
+		require.Equal(t, id, JoinID(number, random, baseTime))
 	})
 }

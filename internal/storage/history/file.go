@@ -99,11 +99,13 @@ type footer struct {
 	batchTimes []byte
 	// referenceTables ascends by chain.
 	referenceTables []referenceTable
+	chainCount      uint64
 }
 
 func (f *footer) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendList(codec.AppendUvarint(buffer, f.origin), f.pages)
-	return codec.AppendList(codec.AppendBytes(buffer, f.batchTimes), f.referenceTables)
+	buffer = codec.AppendList(codec.AppendBytes(buffer, f.batchTimes), f.referenceTables)
+	return codec.AppendUvarint(buffer, f.chainCount)
 }
 
 func (f *footer) Decode(reader *codec.Reader) {
@@ -111,6 +113,7 @@ func (f *footer) Decode(reader *codec.Reader) {
 	if reader.Remaining() > 0 {
 		f.batchTimes = bytes.Clone(reader.ReadBytes(maxFooterBytes))
 		f.referenceTables = codec.ReadList[referenceTable](reader, math.MaxInt32)
+		f.chainCount = reader.ReadUvarint()
 	}
 }
 
@@ -193,6 +196,7 @@ func (w *fileWriter) addRow(chain protocol.ChainID, entry *Entry) {
 // finishChain follows the rows of chain. earlierTotal is its cumulative total before the file.
 func (w *fileWriter) finishChain(chain protocol.ChainID, earlierTotal protocol.Amount) {
 	w.finishReferences(chain)
+	w.footer.chainCount++
 	totals := chainTotals{change: w.change}
 	if w.file.isPart {
 		totals.cumulative = earlierTotal + w.change

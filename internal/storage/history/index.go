@@ -17,14 +17,14 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
-// cachedFooterCount covers the windows and the latest parts. The footer of a part takes about 150 KB.
+// cachedFooterCount covers the windows and the latest parts. The footer of a part takes about 5 KB for each of its windows.
 const cachedFooterCount = 96
 
 // Options holds the sizes of an Index.
 type Options struct {
 	// A window ends at either limit. They bound the memory of the open window, and what a restart indexes again.
 	WindowBytes, WindowBatches int
-	// PartWindows is the number of windows that are merged into one part.
+	// PartWindows is the least number of windows that are merged into one part.
 	PartWindows int
 }
 

@@ -206,7 +206,7 @@ func (x *Index) writeFile(file *indexFile, origin protocol.BatchHeight, addChain
 	return nil
 }
 
-// mergeDueWindows merges PartWindows consecutive windows, or fewer if a part directly follows them.
+// mergeDueWindows merges the consecutive windows that fill a part, or fewer if a part directly follows them.
 func (x *Index) mergeDueWindows(ctx context.Context, _ *Source) (bool, error) {
 	files, start := x.listFiles(), 0
 	for index, file := range files {
@@ -217,16 +217,33 @@ func (x *Index) mergeDueWindows(ctx context.Context, _ *Source) (bool, error) {
 		if index > start && files[index-1].Last+1 != file.First {
 			start = index
 		}
-		precedesPart := index+1 < len(files) && files[index+1].isPart && files[index+1].First == file.Last+1
-		if index+1-start == x.config.PartWindows || precedesPart {
-			var previous *indexFile
-			if start > 0 && files[start-1].isPart && files[start-1].Last+1 == files[start].First {
-				previous = files[start-1]
-			}
+		var previous *indexFile
+		if start > 0 && files[start-1].isPart && files[start-1].Last+1 == files[start].First {
+			previous = files[start-1]
+		}
+		isFull, err := x.fillsPart(ctx, previous, index+1-start)
+		if err != nil {
+			return false, err
+		}
+		if precedesPart := index+1 < len(files) && files[index+1].isPart && files[index+1].First == file.Last+1; isFull || precedesPart {
 			return true, x.mergeWindows(ctx, previous, files[start:index+1])
 		}
 	}
 	return false, nil
+}
+
+// fillsPart reports whether windowCount windows fill the part that follows previous, which may be nil.
+// A part repeats the totals of every chain, so more chains get more windows to share that cost.
+func (x *Index) fillsPart(ctx context.Context, previous *indexFile, windowCount int) (bool, error) {
+	const entryBytesPerChain, maxGrowth = 512, 4
+	if windowCount < x.config.PartWindows || previous == nil {
+		return windowCount >= x.config.PartWindows, nil
+	}
+	loaded, err := x.loadFooter(ctx, previous)
+	if err != nil {
+		return false, err
+	}
+	return windowCount >= maxGrowth*x.config.PartWindows || uint64(windowCount*x.config.WindowBytes/entryBytesPerChain) >= loaded.chainCount, nil
 }
 
 // mergeWindows continues the cumulative totals of the part previous, which may be nil.

@@ -94,8 +94,9 @@ func (e *pageEncoder) addRow(entry *Entry) {
 	if entry.BatchHeight != e.previous.BatchHeight {
 		e.appendNumber(columnBlocks, uint64(entry.BlockHeight-e.previous.BlockHeight))
 	}
-	e.columns[columnIDTimes] = binary.AppendVarint(e.columns[columnIDTimes], int64(entry.Timestamp-message.OperationID.Timestamp()))
-	e.columns[columnIDs] = append(e.columns[columnIDs], message.OperationID[idTimeBytes:]...)
+	idNumber, idRandom := columnzip.SplitID(message.OperationID, int64(entry.Timestamp))
+	e.appendNumber(columnIDTimes, idNumber)
+	e.columns[columnIDs] = append(e.columns[columnIDs], idRandom[:]...)
 	if entry.Event.Kind != 0 {
 		flags |= flagEvent
 		e.columns[columnOther] = appendEvent(e.columns[columnOther], entry.Event)
@@ -227,6 +228,18 @@ func (d *pageDecoder) readTimestamp() protocol.Timestamp {
 	return d.timestamps[min(uint64(d.entry.BatchHeight-d.base.BatchHeight-1), uint64(len(d.timestamps)-1))]
 }
 
+// readID returns the operation ID of d.entry, whose timestamp is set.
+func (d *pageDecoder) readID() (id protocol.OperationID) {
+	if d.isFormat3 {
+		binary.BigEndian.PutUint64(id[:], (uint64(d.entry.Timestamp)-readSigned(d.columns[columnIDTimes]))<<16)
+		d.columns[columnIDs].ReadFixed(id[idTimeBytes:])
+		return id
+	}
+	var random [8]byte
+	d.columns[columnIDs].ReadFixed(random[:])
+	return columnzip.JoinID(d.columns[columnIDTimes].ReadUvarint(), random, int64(d.entry.Timestamp))
+}
+
 func (d *pageDecoder) decodeEntry() {
 	entry, message, flags := &d.entry, &d.entry.Message, d.columns[columnFlags].ReadUint8()
 	if distance := d.columns[columnBatches].ReadUvarint(); distance != 0 {
@@ -235,8 +248,7 @@ func (d *pageDecoder) decodeEntry() {
 		entry.BlockHeight += protocol.BlockHeight(d.columns[columnBlocks].ReadUvarint())
 	}
 	entry.Direction, *message = Direction(flags&directionMask), protocol.Message{Payer: d.run.chain}
-	binary.BigEndian.PutUint64(message.OperationID[:], (uint64(entry.Timestamp)-readSigned(d.columns[columnIDTimes]))<<16)
-	d.columns[columnIDs].ReadFixed(message.OperationID[idTimeBytes:])
+	message.OperationID = d.readID()
 	entry.Event = protocol.Event{}
 	if flags&flagEvent != 0 {
 		entry.Event = readEvent(d.columns[columnOther])

@@ -44,7 +44,7 @@ const (
 // Version 4 has other fields for some of the columns.
 const (
 	columnBlockFlags       = columnCheckpoints
-	columnRangeNumbers     = columnCheckpointHashes
+	columnIsParked         = columnCheckpointHashes
 	columnStreamPartitions = columnAckSenders
 	columnAckHeights       = columnAckRecipients
 	columnStreamLengths    = columnAckSequences
@@ -77,9 +77,15 @@ func (c *columnCoder) encodeBatch(batch storage.LoggedBatch) error {
 	if err != nil {
 		return err
 	}
-	c.columns[columnCertificates] = codec.AppendCount(codec.AppendBytes(c.columns[columnCertificates], batch.Certificate), len(batch.Body))
 	c.input = codec.NewReader(batch.Body)
 	c.moveBody(&certificate.Header, len(batch.Body))
+	stored := batch.Certificate
+	if header := &certificate.Header; header.HasVersion(protocol.Version4) {
+		headerHash := header.ComputeHash()
+		c.maskHeader(header, batch.Body)
+		stored, c.parentHash = codec.Encode(certificate), headerHash
+	}
+	c.columns[columnCertificates] = codec.AppendCount(codec.AppendBytes(c.columns[columnCertificates], stored), len(batch.Body))
 	return c.input.Finish()
 }
 
@@ -93,6 +99,10 @@ func (c *columnCoder) decodeBatch() (storage.LoggedBatch, *protocol.Certificate,
 	}
 	c.output, c.outputLimit = make([]byte, 0, bodyBytes), bodyBytes
 	c.moveBody(&certificate.Header, bodyBytes)
+	if header := &certificate.Header; header.HasVersion(protocol.Version4) {
+		c.maskHeader(header, c.output)
+		encoded, c.parentHash = codec.Encode(certificate), header.ComputeHash()
+	}
 	return storage.LoggedBatch{Certificate: encoded, Body: c.output}, certificate, nil
 }
 
@@ -175,8 +185,8 @@ func (c *columnCoder) moveValue(to column, decode func(*codec.Reader)) {
 }
 
 // moveByte returns 0 if the source has ended.
-func (c *columnCoder) moveByte(to column) byte {
-	if moved := c.moveBytes(to, 1, nil); len(moved) > 0 {
+func (c *columnCoder) moveByte(to column, predicted byte) byte {
+	if moved := c.moveBytes(to, 1, []byte{predicted}); len(moved) > 0 {
 		return moved[0]
 	}
 	return 0

@@ -18,9 +18,14 @@ type bodyModel struct {
 	// credits holds the messages that the current block is expected to send, and acks those of the batch.
 	credits []creditModel
 	acks    []protocol.Ack
-	// From version 4 on, arrivals holds the incoming ranges of the current batch.
-	arrivals []v4.Range
-	streams  [protocol.MaxPartitions]streamModel
+	// The remaining fields are those of version 4. arrivals holds the current batch's range from each partition, and peaks those of the current ack.
+	batchTime   protocol.Timestamp
+	parentHash  protocol.Hash
+	blockHashes []protocol.Hash
+	arrivals    [protocol.MaxPartitions]v4.Range
+	peaks       []v4.Hash
+	streams     [protocol.MaxPartitions]streamModel
+	sent        sentModel
 }
 
 // chainModel describes the latest block of a chain in the segment.
@@ -36,13 +41,16 @@ type creditModel struct {
 
 // moveBody moves the body of header, whose version selects the format. So one segment can span an upgrade.
 func (c *columnCoder) moveBody(header *protocol.Header, bodyBytes int) {
-	if header.HasVersion(protocol.Version4) {
-		c.hasVersion4 = true
-		c.moveVersion4Body(uint64(header.Height))
+	isVersion4 := header.HasVersion(protocol.Version4)
+	if isVersion4 {
+		c.moveVersion4Body(header)
 	} else {
 		c.moveVersion1Body(uint64(header.Height))
 	}
 	c.moveBytes(columnOther, bodyBytes-c.getOffset(), nil)
+	if isVersion4 {
+		c.sent.addBatch(header.Partition, c.sliceBody(0))
+	}
 }
 
 // moveVersion1Body follows protocol.DecodeBody, which decodes versions 1 to 3.
@@ -78,9 +86,13 @@ func (c *columnCoder) moveVersion1Body(batchHeight uint64) {
 	})
 }
 
-// moveList stops at an item without a byte, whose columns have ended. So the body's size bounds its time, whatever the count.
 func (c *columnCoder) moveList(moveItem func(index int)) {
-	for index, count := 0, c.moveNumber(columnCounts); uint64(index) < count && c.isMoving(); index++ {
+	c.moveItems(c.moveNumber(columnCounts), moveItem)
+}
+
+// moveItems stops at an item without a byte, whose columns have ended. So the body's size bounds its time, whatever the count.
+func (c *columnCoder) moveItems(count uint64, moveItem func(index int)) {
+	for index := 0; uint64(index) < count && c.isMoving(); index++ {
 		start := c.getOffset()
 		moveItem(index)
 		if c.getOffset() == start {
@@ -157,7 +169,7 @@ func (c *columnCoder) moveOperation(chain uint64) {
 	creditCount := len(c.credits)
 	if isTransfer {
 		c.moveDifference(columnPredictedNumbers, chain)
-		c.moveTransfer(chain)
+		c.moveTransfer(chain, c.moveNewID())
 	} else {
 		c.moveValue(columnOther, func(reader *codec.Reader) { new(protocol.Operation).Decode(reader) })
 	}
@@ -166,9 +178,8 @@ func (c *columnCoder) moveOperation(chain uint64) {
 	}
 }
 
-// moveTransfer moves a transfer of payer from its ID to its signature, and adds its legs to credits.
-func (c *columnCoder) moveTransfer(payer uint64) {
-	id := c.moveNewID()
+// moveTransfer moves what follows id in a transfer of payer, and adds its legs to credits.
+func (c *columnCoder) moveTransfer(payer uint64, id protocol.OperationID) {
 	c.moveDifference(columnPredictedNumbers, uint64(protocol.OperationTransfer))
 	c.moveList(func(index int) {
 		credit := c.moveLeg()

@@ -12,7 +12,9 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/accumulator"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 	"github.com/corvane-pay/cairn/internal/storage"
@@ -94,7 +96,15 @@ type coldHistory struct {
 	partitionCount, paymentsPerBatch int
 	chainCount                       uint64
 	header                           protocol.Header
-	streamLengths                    []uint64
+	streams                          []coldStream
+}
+
+// coldStream describes the streams to and from one partition.
+type coldStream struct {
+	consumedLength, sentBytes uint64
+	sent                      accumulator.Frontier
+	// pendingAcks holds the ack of each of the latest batches.
+	pendingAcks []v4.Ack
 }
 
 func newColdHistory(partitionCount, paymentsPerBatch int) *coldHistory {
@@ -103,7 +113,16 @@ func newColdHistory(partitionCount, paymentsPerBatch int) *coldHistory {
 	h.chainCount = 4_000_000
 	h.header = protocol.Header{Height: threeYearsOfBatches, Timestamp: protocoltest.GenesisTime, ProtocolVersion: protocol.Version4}
 	for range partitionCount {
-		h.streamLengths = append(h.streamLengths, 1<<33+h.Uint64N(1<<33))
+		stream := coldStream{consumedLength: 1<<33 + h.Uint64N(1<<33), sentBytes: 42 << 33}
+		length := 1<<33 + h.Uint64N(1<<33)
+		peaks := make([]v4.Hash, bits.OnesCount64(length))
+		for index := range peaks {
+			peaks[index] = h.drawHash()
+		}
+		if err := stream.sent.Advance(length, peaks); err != nil {
+			panic(err)
+		}
+		h.streams = append(h.streams, stream)
 	}
 	return h
 }
@@ -125,9 +144,17 @@ func (h *coldHistory) drawID() protocol.OperationID {
 	return protocol.ComposeOperationID(h.header.Timestamp-protocol.Timestamp(h.IntN(300)), [16]byte(entropy[:]))
 }
 
-// drawOwnChain returns one of the partition's chains, whose IDs are pseudorandom.
+func (h *coldHistory) getParameters() *protocol.Parameters {
+	return &protocol.Parameters{PartitionCount: h.partitionCount}
+}
+
+// drawOwnChain returns one of the chains of partition 0, whose IDs are pseudorandom.
 func (h *coldHistory) drawOwnChain() protocol.ChainID {
-	return protocol.ChainID(rand.NewPCG(h.Uint64N(h.chainCount), 1).Uint64())
+	for source := rand.NewPCG(h.Uint64N(h.chainCount), 1); ; {
+		if chain := protocol.ChainID(source.Uint64()); h.getParameters().PartitionOf(chain) == 0 {
+			return chain
+		}
+	}
 }
 
 func (h *coldHistory) drawBlock() v4.Block {
@@ -137,33 +164,64 @@ func (h *coldHistory) drawBlock() v4.Block {
 	}
 }
 
-// addStream adds the ranges and the ack of one peer partition, and the blocks of its share of the payments.
-func (h *coldHistory) addStream(body *v4.Body, peer protocol.PartitionID) {
-	start, count := h.streamLengths[peer], uint64((h.paymentsPerBatch+int(peer))/h.partitionCount)
-	h.streamLengths[peer] += count
-	body.Incoming = append(body.Incoming, v4.Range{Partition: peer, Start: start, Count: count})
-	body.Outgoing = append(body.Outgoing, v4.Range{Partition: peer, Start: start, Count: count})
-	changedBits := uint64(1)<<bits.Len64(start^(start-count)) - 1
-	peaks := make([]v4.Hash, bits.OnesCount64(start&changedBits))
-	for index := range peaks {
-		peaks[index] = h.drawHash()
-	}
-	body.Acks = append(body.Acks, v4.Ack{Partition: peer, Height: h.header.Height, Length: start, Bytes: 42*start + h.Uint64N(40), Peaks: peaks})
-	for offset := range count {
+// drawPayments sets the blocks and the incoming ranges of body.
+func (h *coldHistory) drawPayments(body *v4.Body) {
+	counts, isUsed := make([]uint64, h.partitionCount), map[protocol.ChainID]bool{}
+	for len(body.Blocks) < 2*h.paymentsPerBatch {
 		payer, recipient := h.drawBlock(), h.drawBlock()
+		if payer.Chain == recipient.Chain || isUsed[payer.Chain] || isUsed[recipient.Chain] {
+			continue
+		}
+		isUsed[payer.Chain], isUsed[recipient.Chain] = true, true
 		leg := protocol.Leg{Recipient: protocol.ChainID(h.Uint64()), Amount: protocol.Amount(1 + h.IntN(10_000))}
 		payer.Operations = []v4.Executed{{Result: protocol.ResultApplied, Operation: protocol.Operation{
-			ID: h.drawID(), Kind: protocol.OperationTransfer, Legs: []protocol.Leg{leg}, Signature: h.drawSignature(),
+			Chain: payer.Chain, ID: h.drawID(), Kind: protocol.OperationTransfer, Legs: []protocol.Leg{leg}, Signature: h.drawSignature(),
 		}}}
 		sender := protocol.ChainID(h.Uint64())
+		source := h.getParameters().PartitionOf(sender)
+		counts[source]++
 		recipient.Consumed = []v4.Consumed{{Action: v4.ActionAccept, Message: v4.Message{
 			BlockHeight: protocol.BlockHeight(1 + h.IntN(1000)),
 			Message: protocol.Message{
-				Sender: sender, Payer: sender, Sequence: protocol.Sequence(start + offset + 1), Kind: protocol.MessageCredit,
-				OperationID: h.drawID(), Amount: protocol.Amount(1 + h.IntN(10_000)),
+				Sender: sender, Payer: sender, Sequence: protocol.Sequence(h.streams[source].consumedLength + counts[source]),
+				Kind: protocol.MessageCredit, OperationID: h.drawID(), Amount: protocol.Amount(1 + h.IntN(10_000)),
 			},
 		}}}
 		body.Blocks = append(body.Blocks, payer, recipient)
+	}
+	slices.SortFunc(body.Blocks, func(a, b v4.Block) int { return cmp.Compare(a.Chain, b.Chain) })
+	for source, count := range counts {
+		if stream := &h.streams[source]; count > 0 {
+			body.Incoming = append(body.Incoming, v4.Range{Partition: protocol.PartitionID(source), Start: stream.consumedLength, Count: count})
+			stream.consumedLength += count
+		}
+	}
+}
+
+// sendMessages sets the outgoing ranges of body, and acknowledges those of the batch that is ackDelay earlier.
+func (h *coldHistory) sendMessages(body *v4.Body) {
+	const ackDelay = 3
+	startLengths := make([]uint64, h.partitionCount)
+	for index := range h.streams {
+		startLengths[index] = h.streams[index].sent.Length()
+	}
+	for _, message := range body.AppendOutgoing(nil, h.getParameters()) {
+		stream := &h.streams[h.getParameters().PartitionOf(message.Recipient)]
+		stream.sent.AppendLeaf(merkle.ComputeHash(message.AppendLeafPreimage(nil)))
+		stream.sentBytes += uint64(len(message.AppendContent(nil)))
+	}
+	for index, start := range startLengths {
+		peer, stream := protocol.PartitionID(index), &h.streams[index]
+		if count := stream.sent.Length() - start; count > 0 {
+			body.Outgoing = append(body.Outgoing, v4.Range{Partition: peer, Start: start, Count: count})
+		}
+		stream.pendingAcks = append(stream.pendingAcks, v4.Ack{
+			Partition: peer, Height: 2*h.header.Height + protocol.BatchHeight(h.IntN(2)),
+			Length: stream.sent.Length(), Bytes: stream.sentBytes, Peaks: stream.sent.AppendNewPeaks(nil, start),
+		})
+		if len(stream.pendingAcks) > ackDelay {
+			body.Acks, stream.pendingAcks = append(body.Acks, stream.pendingAcks[0]), stream.pendingAcks[1:]
+		}
 	}
 }
 
@@ -178,12 +236,10 @@ func (h *coldHistory) generateCertifiedBatch() (*protocol.Certificate, *v4.Batch
 	header.Parent = header.ComputeHash()
 	header.Height++
 	header.Timestamp += 50
-	for peer := range protocol.PartitionID(h.partitionCount) {
-		h.addStream(&batch.Body, peer)
-	}
-	slices.SortFunc(batch.Blocks, func(a, b v4.Block) int { return cmp.Compare(a.Chain, b.Chain) })
+	h.drawPayments(&batch.Body)
+	h.sendMessages(&batch.Body)
 	batch.Encode(nil)
-	header.BodyHash, header.BlocksRoot = batch.BodyHash, batch.BlocksRoot
+	header.BodyHash, header.BlocksRoot, header.Nonce = batch.BodyHash, batch.BlocksRoot, protocol.DrawNonce(h.Rand)
 	for _, hash := range []*protocol.Hash{&header.MessagesRoot, &header.PaymentsRoot, &header.StateHash, &header.ManifestRoot.Hash} {
 		*hash = h.drawHash()
 	}
@@ -202,7 +258,7 @@ func (h *coldHistory) measureSegment(t testing.TB, batchCount int) (certifiedByt
 		batches = append(batches, h.generateBatch())
 		certifiedBytes += float64(len(batches[index].Certificate) + len(batches[index].Body))
 	}
-	object, err := encodeSegment(heights.First, batches)
+	object, err := encodeSegment(h.partitionCount, heights.First, batches)
 	require.NoError(t, err)
 	segment, err := decodeSegment(object, 0, heights)
 	require.NoError(t, err)
@@ -211,16 +267,18 @@ func (h *coldHistory) measureSegment(t testing.TB, batchCount int) (certifiedByt
 	return certifiedBytes / paymentCount, float64(len(object)) / paymentCount
 }
 
-// The batches are those of 30,000 payments/s in 6 partitions.
+// The batches are those of 30,000 payments/s.
 func TestPaymentBetweenColdAccountsTakesAtMost300Bytes(t *testing.T) {
-	h := newColdHistory(6, 250)
-	_, segmentBytes := h.measureSegment(t, 20)
-	const scale = 128 // The chains and the parts both shrink by this factor.
-	options := history.DefaultOptions()
-	options.WindowBytes, options.PartWindows = options.WindowBytes*options.PartWindows/2/scale, 2
-	h.chainCount /= scale
-	indexBytes := h.measureIndex(t, options)
-	require.LessOrEqual(t, segmentBytes+indexBytes, 300.0, "segments take %.1f bytes, and the index %.1f", segmentBytes, indexBytes)
+	for _, partitionCount := range []int{6, 24} {
+		h := newColdHistory(partitionCount, 1500/partitionCount)
+		_, segmentBytes := h.measureSegment(t, 25_000/h.paymentsPerBatch)
+		const scale = 256 // The chains and the parts both shrink by this factor.
+		options := history.DefaultOptions()
+		options.WindowBytes, options.WindowBatches = options.WindowBytes*options.PartWindows/2/scale, options.WindowBatches*options.PartWindows/2/scale
+		options.PartWindows, h.chainCount = 2, h.chainCount/scale
+		indexBytes := h.measureIndex(t, options)
+		require.LessOrEqual(t, segmentBytes+indexBytes, 300.0, "%d partitions: segments take %.1f bytes, and the index %.1f", partitionCount, segmentBytes, indexBytes)
+	}
 }
 
 // BenchmarkColdHistory measures a full segment and a full index part of a network with 30,000 payments/s.
@@ -247,7 +305,7 @@ func TestHugeCountInAVersion4SegmentIsRefused(t *testing.T) {
 	for range 4 {
 		batches = append(batches, h.generateBatch())
 	}
-	object, err := encodeSegment(heights.First, batches)
+	object, err := encodeSegment(h.partitionCount, heights.First, batches)
 	require.NoError(t, err)
 	valid, err := decompressColumns(object)
 	require.NoError(t, err)

@@ -115,7 +115,7 @@ func (s *Store) writeSegmentPrefix(ctx context.Context, partition protocol.Parti
 // writeSegment stores batches, which start at height first, as one segment, and verifies it.
 func (s *Store) writeSegment(ctx context.Context, partition protocol.PartitionID, first protocol.BatchHeight, batches []storage.LoggedBatch) error {
 	heights := protocol.BatchRange{First: first, Last: first + protocol.BatchHeight(len(batches)) - 1}
-	object, err := encodeSegment(first, batches)
+	object, err := encodeSegment(s.verifier.Network().PartitionCount, first, batches)
 	if err == nil {
 		err = s.writeObject(ctx, FormatSegmentName(partition, heights), object)
 	}

@@ -152,7 +152,7 @@ func runOnEachBackend(t *testing.T, test func(t *testing.T, address string)) {
 func encodeBatches(t testing.TB, batches []storage.LoggedBatch) []byte {
 	first, err := codec.Decode[protocol.Certificate](batches[0].Certificate)
 	require.NoError(t, err)
-	object, err := encodeSegment(first.Header.Height, batches)
+	object, err := encodeSegment(1, first.Header.Height, batches)
 	require.NoError(t, err)
 	return object
 }

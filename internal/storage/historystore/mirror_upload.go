@@ -189,7 +189,7 @@ func (m *mirror) uploadSegment(heights protocol.BatchRange, batches []storage.Lo
 	if err := m.checkRewrite(heights); err != nil {
 		return err
 	}
-	object, err := encodeSegment(heights.First, batches)
+	object, err := encodeSegment(m.store.verifier.Network().PartitionCount, heights.First, batches)
 	if err != nil {
 		return err
 	}

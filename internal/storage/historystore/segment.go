@@ -52,8 +52,9 @@ func (s *Segment) GetHeader(height protocol.BatchHeight) *protocol.Header {
 }
 
 // encodeSegment takes the batches from height first. Their bodies must be well formed.
-func encodeSegment(first protocol.BatchHeight, batches []storage.LoggedBatch) ([]byte, error) {
+func encodeSegment(partitionCount int, first protocol.BatchHeight, batches []storage.LoggedBatch) ([]byte, error) {
 	coder := newColumnCoder(false)
+	coder.sent.parameters.PartitionCount = partitionCount
 	for index, batch := range batches {
 		if err := coder.encodeBatch(batch); err != nil {
 			return nil, fmt.Errorf("encode batch %d: %w", first+protocol.BatchHeight(index), err)

@@ -59,6 +59,7 @@ func TestColumnsRestoreEveryBody(t *testing.T) {
 	network := &protocol.Network{Parameters: protocol.DefaultParameters()}
 	rapid.Check(t, func(t *rapid.T) {
 		encoder, decoder := newColumnCoder(false), newColumnCoder(true)
+		encoder.sent.parameters.PartitionCount = 1
 		var batches []storage.LoggedBatch
 		addBatch := func(version uint32, body []byte) {
 			header := protocol.Header{Height: protocol.BatchHeight(len(batches) + 1), ProtocolVersion: version}
