@@ -68,8 +68,10 @@ type streamModel struct {
 
 func (s *streamModel) startBatch() {
 	s.startSentLength, s.startConsumedLength = s.sent.length, s.consumed.length
-	s.isFull = s.sent.bytes-s.acked.bytes >= v4.MaxStreamBytes
+	s.isFull = s.hasReachedLimit()
 }
+
+func (s *streamModel) hasReachedLimit() bool { return s.sent.bytes-s.acked.bytes >= v4.MaxStreamBytes }
 
 // timedAck is an ack with the header of the batch that applied it.
 type timedAck struct {

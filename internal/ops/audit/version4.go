@@ -91,9 +91,9 @@ func (m *version4Model) checkHeader() {
 		m.addViolation(CheckEqualHashes, "batch %d of partition %d has the messages root %s, but its streams give %s",
 			header.Height, m.id, header.MessagesRoot, root)
 	}
-	if congestion := m.congestion.finishBatch(&m.inbox); header.CongestionHash != congestion.ComputeHash() {
-		m.addViolation(CheckEqualHashes, "the congestion hash of batch %d of partition %d is not that of the recipients %v and the publishers %v",
-			header.Height, m.id, congestion.Recipients, congestion.Publishers)
+	if congestion := m.congestion.finishBatch(&m.inbox, m.streams); header.CongestionHash != congestion.ComputeHash() {
+		m.addViolation(CheckEqualHashes, "the congestion hash of batch %d of partition %d is not that of the recipients %v, the publishers %v and the full streams %v",
+			header.Height, m.id, congestion.Recipients, congestion.Publishers, congestion.FullStreams)
 	}
 	if m.state != nil {
 		m.state.finishBatch(m.keys.entries.Root())

@@ -193,6 +193,11 @@ var modelCases = []streamViolationCase{
 	{"payment to a congested chain", CheckLedgerRules, "is congested", func(n *streamNetwork) {
 		n.getBody(4).Acks[0].Congestion.Recipients = []protocol.ChainID{payee}
 	}},
+	{"payment through a relay with a full stream", CheckLedgerRules, "is congested", func(n *streamNetwork) {
+		n.getBody(4).Acks[0].Congestion.FullStreams = []protocol.PartitionID{0}
+		leg := &n.getBlock(4, payer).Operations[0].Operation.Legs[0]
+		leg.HasVia, leg.Via = true, relay
+	}},
 	{"congested subscriber", CheckLedgerRules, "lowest congested subscriber", func(n *streamNetwork) {
 		n.getBody(3).Acks[0].Congestion.Recipients = []protocol.ChainID{subscriber}
 	}},

@@ -119,7 +119,7 @@ func newSampleSnapshot() *v4.Snapshot {
 
 func newSampleState() *v4.PartitionState {
 	return &v4.PartitionState{
-		Peers:      []v4.Peer{{Height: 1, Congestion: v4.Congestion{Recipients: []protocol.ChainID{5}, Publishers: []protocol.ChainID{3}}}},
+		Peers:      []v4.Peer{{Height: 1, Congestion: v4.Congestion{Recipients: []protocol.ChainID{5}, Publishers: []protocol.ChainID{3}, FullStreams: []protocol.PartitionID{0, 2}}}},
 		Publishers: []v4.CongestedPublisher{{Chain: 3, Subscriber: 5}}, Inbox: sampleRef, Keys: sampleRef,
 		Outcomes: v4.LogState{Segments: v4.Prefix{Length: 2, Bytes: 3, Root: v4.Hash{4}}, ExpiredCount: 1, CoveredFrom: 10_000},
 	}

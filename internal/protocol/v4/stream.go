@@ -65,31 +65,37 @@ func ComputeStreamLeaves(states []StreamState) []Hash {
 	return leaves.Finish()
 }
 
+// IsFull reports whether the stream to the peer has at least MaxStreamBytes without an ack.
+func (s *StreamState) IsFull() bool { return s.Sent.Bytes-s.Acked.Bytes >= MaxStreamBytes }
+
 // ComputeStreamsRoot returns Header.MessagesRoot.
 func ComputeStreamsRoot(states []StreamState) Hash {
 	return merkle.ComputeListRoot(ComputeStreamLeaves(states))
 }
 
-// Congestion lists the chains of one partition to which operations must not add messages.
-// Both lists ascend strictly, and must not be modified.
+// Congestion lists the chains and streams of one partition to which operations must not add messages.
+// Each list ascends strictly, and must not be modified.
 type Congestion struct {
 	// Recipients have at least CongestionThreshold parked messages.
 	Recipients []protocol.ChainID
 	// Publishers have a subscriber that is among the Recipients of any partition.
 	Publishers []protocol.ChainID
+	// FullStreams holds the destinations for which the partition has at least MaxStreamBytes without an ack.
+	FullStreams []protocol.PartitionID
 }
 
-// IsEmpty reports whether c lists no chain.
-func (c *Congestion) IsEmpty() bool { return len(c.Recipients)+len(c.Publishers) == 0 }
+// IsEmpty reports whether c lists nothing.
+func (c *Congestion) IsEmpty() bool { return len(c.Recipients)+len(c.Publishers)+len(c.FullStreams) == 0 }
 
-// Equal reports whether c and other list the same chains.
+// Equal reports whether c and other have the same lists.
 func (c *Congestion) Equal(other *Congestion) bool {
-	return slices.Equal(c.Recipients, other.Recipients) && slices.Equal(c.Publishers, other.Publishers)
+	return slices.Equal(c.Recipients, other.Recipients) && slices.Equal(c.Publishers, other.Publishers) &&
+		slices.Equal(c.FullStreams, other.FullStreams)
 }
 
 // Clone returns a copy that shares no memory with c.
 func (c *Congestion) Clone() Congestion {
-	return Congestion{slices.Clone(c.Recipients), slices.Clone(c.Publishers)}
+	return Congestion{slices.Clone(c.Recipients), slices.Clone(c.Publishers), slices.Clone(c.FullStreams)}
 }
 
 // ComputeHash returns Header.CongestionHash.
@@ -102,7 +108,8 @@ func (c *Congestion) ComputeHash() Hash {
 
 // AppendTo implements codec.Encoder.
 func (c *Congestion) AppendTo(buffer []byte) []byte {
-	return codec.AppendUvarints(codec.AppendUvarints(buffer, c.Recipients), c.Publishers)
+	buffer = codec.AppendUvarints(codec.AppendUvarints(buffer, c.Recipients), c.Publishers)
+	return codec.AppendUvarints(buffer, c.FullStreams)
 }
 
 // Decode reads a value written by AppendTo.
@@ -110,6 +117,12 @@ func (c *Congestion) Decode(reader *codec.Reader) {
 	var arena codec.Arena[protocol.ChainID]
 	c.Recipients = readChainSet(reader, MaxCongestedChains, &arena)
 	c.Publishers = readChainSet(reader, MaxCongestedChains, &arena)
+	c.FullStreams = codec.ReadUvarints[protocol.PartitionID](reader, protocol.MaxPartitions)
+	for index := 1; index < len(c.FullStreams); index++ {
+		if c.FullStreams[index-1] >= c.FullStreams[index] {
+			reader.Failf("partition %d follows partition %d in a set", c.FullStreams[index], c.FullStreams[index-1])
+		}
+	}
 }
 
 // Ack is what a batch learns from one certified header of Partition: how much of the

@@ -65,15 +65,20 @@ func TestHaltedPartitionNeitherGrowsAFullStreamNorStopsARelay(t *testing.T) {
 	toHalted := routeThroughRelay(protocol.Leg{Recipient: haltedRecipient, Amount: 1})
 	local := n.submitTransfer(n.listAccounts(own, 1)[0], toHalted...)
 	n.submitTransfer(payers[0], toHalted...)
+	n.certifyBatch(remote, 0, &partition.Input{Epoch: n.epoch, Operations: n.pending[remote]}) // It has no ack that lists the full stream.
 	n.runWithout(halted, 2)
+	require.EqualValues(t, 1, n.nodes[0][own].Inbox().CountMessages(relay))
+	informed := n.submitTransfer(payers[0], toHalted...)
 	n.submitTransfer(payers[1], routeThroughRelay(protocol.Leg{Recipient: payers[2], Amount: 1})...)
 	n.runWithout(halted, 4)
 
 	require.Equal(t, sent, n.nodes[0][own].Streams().States()[halted].Sent, "a forward grows the full stream")
 	require.EqualValues(t, initialBalance+1, n.getBalance(payers[2]), "the waiting forward blocks another payer")
 	require.Equal(t, partition.OperationPending, n.getOperationStatus(local), "the payer's partition knows that the stream is full")
+	require.Equal(t, partition.OperationPending, n.getOperationStatus(informed), "another partition fills the inbox of the relay")
+	require.Equal(t, []protocol.PartitionID{halted}, n.copyReplica(n.nodes[0][own], restoreOptions{}).Congestion().FullStreams)
 	n.settlePayments()
-	require.EqualValues(t, initialBalance+2, n.getBalance(haltedRecipient))
+	require.EqualValues(t, initialBalance+3, n.getBalance(haltedRecipient))
 }
 
 func TestInputThatWaitsForRoomDelaysOnlyItsSender(t *testing.T) {

@@ -68,6 +68,8 @@ func (b *backpressure) checkMessages(messages []v4.Message) error {
 			return newFullStreamError(destination)
 		case message.HasFinalRecipient && b.isStreamFull[b.parameters.PartitionOf(message.FinalRecipient)]:
 			return newFullStreamError(b.parameters.PartitionOf(message.FinalRecipient))
+		case message.HasFinalRecipient && slices.Contains(b.peers[destination].Congestion.FullStreams, b.parameters.PartitionOf(message.FinalRecipient)):
+			return fmt.Errorf("%w, at relay %d", newFullStreamError(b.parameters.PartitionOf(message.FinalRecipient)), message.Recipient)
 		}
 	}
 	return nil
@@ -132,10 +134,15 @@ func (b *backpressure) updatePublishers(previous []v4.CongestedPublisher, body *
 }
 
 // newCongestion returns what a header states about its own partition.
-func newCongestion(recipients []protocol.ChainID, publishers []v4.CongestedPublisher) v4.Congestion {
+func newCongestion(recipients []protocol.ChainID, publishers []v4.CongestedPublisher, streams []v4.StreamState) v4.Congestion {
 	congestion := v4.Congestion{Recipients: recipients}
 	for _, publisher := range publishers {
 		congestion.Publishers = append(congestion.Publishers, publisher.Chain)
+	}
+	for destination := range streams {
+		if streams[destination].IsFull() {
+			congestion.FullStreams = append(congestion.FullStreams, protocol.PartitionID(destination))
+		}
 	}
 	return congestion
 }

@@ -298,7 +298,7 @@ func (e *Execution) computeRoots() error {
 	e.state.Inbox, e.state.Refunds = inboxRoot, refundsRoot
 	e.state.Outcomes, e.state.Keys = e.outcomes.Finish(), e.keys.Finish()
 	e.state.Publishers = e.backpressure.updatePublishers(p.state.Publishers, body)
-	e.congestion = newCongestion(congested, e.state.Publishers)
+	e.congestion = newCongestion(congested, e.state.Publishers, streamStates)
 
 	header.BodyHash, header.BlocksRoot = e.Batch.BodyHash, e.Batch.BlocksRoot
 	header.SwitchesEpoch = body.EpochChange != nil

@@ -125,7 +125,6 @@ func (r *Restorer) openRecord(record []byte) error {
 	r.openKeys = sync.OnceValues(func() (*idempotency.Table, error) {
 		return idempotency.Open(verified.State.Keys, p.config.Pages.OpenKeyPages())
 	})
-	p.congestion = newCongestion(p.inbox.ListCongested(), p.state.Publishers)
 	return nil
 }
 
@@ -261,5 +260,6 @@ func (r *Restorer) Finish() (*Partition, error) {
 		return nil, err
 	}
 	p.streams = r.streams.Finish()
+	p.congestion = newCongestion(p.inbox.ListCongested(), p.state.Publishers, p.streams.States())
 	return p, nil
 }
