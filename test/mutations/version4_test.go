@@ -68,8 +68,13 @@ var version4Mutations = []mutation{
 	},
 	{
 		"parked messages cause no suspicion",
-		Substitution{"internal/replica/streaming", `watched\.waited \+= elapsed`, ``},
+		Substitution{"internal/replica/streaming", `longestWait = max\(longestWait, watched\.shareWait, .*`, ``},
 		simulatorDirectory, "TestPaymentsSettleWithinABoundDuringAnAttackOnStreams/parking", `is not less than or equal to "10s"`,
+	},
+	{
+		"a backlog excuses a leader that starves a relay",
+		Substitution{"internal/replica/streaming", `watched\.oldestWait \+= elapsed`, ``},
+		simulatorDirectory, "TestLeaderThatStarvesAChainBesideAFloodIsDeposed/relay_with_subscribers", `is not less than or equal to "7s"`,
 	},
 	{
 		"the outcome log prevents no repetition",

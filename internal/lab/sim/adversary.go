@@ -63,6 +63,8 @@ type adversary struct {
 	claimsPruned bool
 	// parksMessages proposes valid batches of protocol version 4 in which some chains consume nothing.
 	parksMessages bool
+	// starvedChain, if set, is the only chain that parksMessages leaves out, and then of every batch.
+	starvedChain *protocol.ChainID
 
 	// misroutedCount is the number of the simulation's operations that misroutesOperations has handled.
 	misroutedCount int

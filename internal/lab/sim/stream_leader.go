@@ -100,10 +100,14 @@ func (s *simulation) isParentCertified(n *node, header *protocol.Header) bool {
 // parkMessages gives a valid batch that takes nothing from the inbox. In two of three, about half of the chains get no block.
 func (a *adversary) parkMessages(p *streamProposal) {
 	p.input.Limits.InboxMessages = -1
-	if p.header.Height%3 == 0 {
+	switch {
+	case a.starvedChain != nil:
+		p.input.Skip = func(chain protocol.ChainID) bool { return chain == *a.starvedChain }
+	case p.header.Height%3 == 0:
 		return
+	default:
+		p.input.Skip = func(chain protocol.ChainID) bool { return a.sides>>(32+chain%16)&1 == 1 }
 	}
-	p.input.Skip = func(chain protocol.ChainID) bool { return a.sides>>(32+chain%16)&1 == 1 }
 	for _, messages := range p.input.Arrivals {
 		if slices.ContainsFunc(messages, func(message v4.Message) bool { return p.input.Skip(message.Recipient) }) {
 			a.simulation.counters[eventParkedMessages]++

@@ -85,7 +85,9 @@ type Congestion struct {
 }
 
 // IsEmpty reports whether c lists nothing.
-func (c *Congestion) IsEmpty() bool { return len(c.Recipients)+len(c.Publishers)+len(c.FullStreams) == 0 }
+func (c *Congestion) IsEmpty() bool {
+	return len(c.Recipients)+len(c.Publishers)+len(c.FullStreams) == 0
+}
 
 // Equal reports whether c and other have the same lists.
 func (c *Congestion) Equal(other *Congestion) bool {

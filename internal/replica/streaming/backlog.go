@@ -46,6 +46,8 @@ func (b *backlog) recordBatch(ackedLength, sentLength uint64, batchTime protocol
 	b.ackedLength, b.sentLength = ackedLength, sentLength
 }
 
+func (b *backlog) countMessages() int { return int(b.sentLength - b.ackedLength) }
+
 // getOldestTime returns when the oldest unacknowledged message was sent, or 0 if there is none.
 func (b *backlog) getOldestTime() protocol.Timestamp {
 	if b.batches.Start() == b.batches.End() {

@@ -48,7 +48,11 @@ type partition struct {
 	// pending holds the messages that the next batch sends. sent and consumed are indexed by the other partition.
 	pending        []v4.Message
 	sent, consumed [partitionCount][]v4.Message
-	isHalted       bool
+	// payrolls holds a block for each input with several of the pending messages.
+	payrolls []v4.Block
+	isHalted bool
+	// batchGap, if set, replaces batchInterval.
+	batchGap time.Duration
 	// data is the reference of each new credit.
 	data []byte
 	// The faults of a leader.
@@ -56,7 +60,7 @@ type partition struct {
 	isTimeFrozen    bool
 	// shouldPark and chooseTakes, if set, decide what enters and leaves the inbox.
 	shouldPark  func(*v4.Message) bool
-	chooseTakes func(*inbox.Inbox) []v4.Message
+	chooseTakes func(*inbox.Inbox, *stream.Selection) []v4.Message
 	// isStopped and hasSubscribers describe every chain.
 	isStopped, hasSubscribers bool
 }
@@ -85,18 +89,19 @@ type testBatch struct {
 	sent      []v4.Message
 	// delivered holds the arrivals that are not parked.
 	delivered, parked, taken []v4.Message
+	payrolls                 []v4.Block
 }
 
-func (b *testBatch) CountItems() engine.BodyCounts {
-	return engine.BodyCounts{Messages: b.selection.CountItems() + len(b.taken)}
-}
-
-func (b *testBatch) IterateConsumed(yield func(engine.ConsumedMessage) bool) {
+func (b *testBatch) UnwrapVersion4() *v4.Batch {
+	batch := &v4.Batch{Body: v4.Body{Acks: b.selection.Acks, Parked: b.parked, Blocks: slices.Clone(b.payrolls)}}
 	for _, message := range slices.Concat(b.taken, b.delivered) {
-		if !yield(engine.ConsumedMessage{Message: &message.Message, Chain: message.Recipient}) {
-			return
+		index := slices.IndexFunc(batch.Blocks, func(block v4.Block) bool { return block.Chain == message.Recipient })
+		if index < 0 {
+			index, batch.Blocks = len(batch.Blocks), append(batch.Blocks, v4.Block{Chain: message.Recipient})
 		}
+		batch.Blocks[index].Consumed = append(batch.Blocks[index].Consumed, v4.Consumed{Message: message, Action: v4.ActionAccept})
 	}
+	return batch
 }
 
 func newCluster(t *testing.T, seed uint64) *cluster {
@@ -141,6 +146,8 @@ func (n *testNode) start() {
 		Partition: n.id, Self: n.getKey(n.member), Verifier: n.verifier, Loop: n.loop, Streams: n.streams, Inbox: n.inbox,
 		GetPeers: func() []v4.Peer { return n.peers }, GetCongestion: func() v4.Congestion { return v4.Congestion{} },
 		CanConsume: func(protocol.ChainID) bool { return !n.isStopped }, GetBatchLimit: func() int { return batchLimit },
+		MustConsume:    func(protocol.ChainID) bool { return !n.isStopped },
+		NewHoldFilter:  func(protocol.ChainID) func(*v4.Message) bool { return nil },
 		HasSubscribers: func(protocol.ChainID) bool { return n.hasSubscribers },
 		Send:           n.send, Logger: slog.New(slog.NewTextHandler(&n.log, nil)), Rand: n.random, RetryInterval: time.Second,
 	}, n.tip)
@@ -195,19 +202,27 @@ func (p *partition) pay(destination *partition, count int) {
 	}
 }
 
+// sendPayroll is pay for the legs of one operation.
+func (p *partition) sendPayroll(destination *partition, legCount int) {
+	p.pay(destination, legCount)
+	transfer := protocol.Operation{Kind: protocol.OperationTransfer, Legs: slices.Repeat([]protocol.Leg{{Recipient: destination.chains[0]}}, legCount)}
+	p.payrolls = append(p.payrolls, v4.Block{Chain: p.chains[1], Operations: []v4.Executed{{Operation: transfer, Result: protocol.ResultApplied}}})
+}
+
 func (p *partition) runBatch() {
-	p.scheduler.Schedule(batchInterval, p.runBatch)
+	p.scheduler.Schedule(max(p.batchGap, batchInterval), p.runBatch)
 	if p.isHalted {
 		return
 	}
 	leader := p.nodes[p.leader]
 	hadWork := leader.service.HasWork()
-	batch := &testBatch{selection: leader.service.Select(0, batchLimit, nil).(*stream.Selection), sent: p.pending}
+	batch := &testBatch{selection: leader.service.Select(0, batchLimit, nil).(*stream.Selection)}
 	require.True(p.t, hadWork || batch.selection.CountItems() == 0)
-	p.pending = nil
 	if p.changeSelection != nil {
 		p.changeSelection(batch.selection)
 	}
+	batch.sent, batch.payrolls = p.pending, p.payrolls
+	p.pending, p.payrolls = nil, nil
 	for _, arrival := range batch.selection.Arrivals {
 		p.consumed[arrival.Partition] = append(p.consumed[arrival.Partition], arrival.Messages...)
 		for _, message := range arrival.Messages {
@@ -219,7 +234,7 @@ func (p *partition) runBatch() {
 		}
 	}
 	if p.chooseTakes != nil {
-		batch.taken = p.chooseTakes(leader.inbox)
+		batch.taken = p.chooseTakes(leader.inbox, batch.selection)
 	}
 	header := protocol.Header{
 		ProtocolVersion: protocol.Version4, Partition: p.id, Height: leader.tip.Header.Height + 1,

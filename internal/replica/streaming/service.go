@@ -37,10 +37,12 @@ type Config struct {
 	// GetPeers returns v4.PartitionState.Peers, and GetCongestion the partition's own congested chains.
 	GetPeers      func() []v4.Peer
 	GetCongestion func() v4.Congestion
-	// CanConsume reports whether recipient runs and can get a quorum.
-	CanConsume func(recipient protocol.ChainID) bool
-	// HasSubscribers reports whether a message to recipient may cause events. If it is nil, any message may.
+	// CanConsume reports whether recipient runs and can get a quorum. MustConsume is the same without trust in faulty leaders.
+	CanConsume, MustConsume func(recipient protocol.ChainID) bool
+	// HasSubscribers reports whether a message to recipient may cause events.
 	HasSubscribers func(recipient protocol.ChainID) bool
+	// NewHoldFilter is that of partition.Partition.
+	NewHoldFilter func(recipient protocol.ChainID) func(*v4.Message) bool
 	// GetBatchLimit is that of engine.StreamConfig.
 	GetBatchLimit func() int
 	// Send transmits payload on the delivery lane, to a validator's node for partition. The
@@ -60,6 +62,7 @@ type Service struct {
 	subscriber *subscriber
 	repairer   *repairer
 	watch      *watch
+	room       *roomKeeper
 	// hasParkedWork reports that this node leads, and that a chain can consume a parked message.
 	hasParkedWork bool
 	// mismatch is the latest one that a delivery or RecordMismatch has shown, or nil.
@@ -90,7 +93,8 @@ func Start(config Config, tip *protocol.Certificate) *Service {
 		}),
 		node: shared, provider: newProvider(shared), subscriber: newSubscriber(shared), repairer: newRepairer(shared),
 	}
-	s.watch = newWatch(shared, s.subscriber.isOwnProviderCurrent)
+	s.watch = newWatch(shared, s.subscriber.canOwnProviderDeliver)
+	s.room = &roomKeeper{node: shared, credits: make([]int, shared.countPartitions())}
 	s.node.backlogs.recordBatch(config.Streams.States(), shared.getBatchTime())
 	s.runTick()
 	return s
@@ -116,16 +120,17 @@ func (s *Service) HandleBatch(batch *engine.Batch) {
 	s.node.tip = batch.Certificate
 	s.provider.answerWaitingRequests()
 	s.subscriber.renewRequests()
+	body := &batch.Body.(version4Body).UnwrapVersion4().Body
+	s.room.recordBatch(body)
 	s.node.backlogs.recordBatch(s.node.Streams.States(), s.node.getBatchTime())
-	s.watch.checkBatch(batch.Body)
+	s.watch.checkBatch(body)
 	s.updateParkedWork()
 }
 
-func (s *Service) updateParkedWork() {
-	s.hasParkedWork = s.node.isLeader() && s.node.Inbox.HasRecipient(func(recipient protocol.ChainID) bool {
-		return s.node.canConsume(recipient, s.node.GetBatchLimit())
-	})
-}
+// version4Body is the engine.Body of every batch that a Service gets.
+type version4Body interface{ UnwrapVersion4() *v4.Batch }
+
+func (s *Service) updateParkedWork() { s.hasParkedWork = s.node.isLeader() && s.room.hasParkedWork() }
 
 // HandleMessage implements engine.StreamProvider. A certified mismatch goes to Status, and is no error of the sender.
 func (s *Service) HandleMessage(from protocol.PublicKey, payload []byte) error {
@@ -215,7 +220,8 @@ func (s *Service) hasOffer(accept func(stream.Offer) bool) bool {
 // messages for skipped chains, which the batch parks. maxItems does not count acks, which change no chain.
 func (s *Service) Select(_ protocol.Round, maxItems int, _ func(protocol.ChainID) bool) engine.Selection {
 	selection := s.node.receiver.Select(maxItems, s.node.getPosition())
-	selection.StreamRoom = s.node.listStreamRoom(selection.Acks)
+	selection.StreamRoom = s.room.listStreamRoom(selection.Acks)
+	selection.ServesOldest = s.room.takePriority()
 	s.SetProposal(selection.FindCertificate)
 	return selection
 }

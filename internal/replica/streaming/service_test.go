@@ -1,6 +1,7 @@
 package streaming
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -217,11 +218,99 @@ func TestBatchesThatOnlyParkMessagesHaveRoom(t *testing.T) {
 	require.Greater(t, faulty.countSuspecting(), c.committee.Record.FaultLimit())
 }
 
-func takeInRotation(t *testing.T, recipient protocol.ChainID, maxCount int) func(*inbox.Inbox) []v4.Message {
-	return func(parked *inbox.Inbox) []v4.Message {
+func takeInRotation(t *testing.T, recipient protocol.ChainID, maxCount int) func(*inbox.Inbox, *stream.Selection) []v4.Message {
+	return func(parked *inbox.Inbox, _ *stream.Selection) []v4.Message {
 		messages, err := parked.AppendNext(nil, recipient, maxCount)
 		require.NoError(t, err)
 		return messages
+	}
+}
+
+// takeLikeACorrectLeader takes roomCount messages in rotation, and the oldest in a batch that serves those.
+func takeLikeACorrectLeader(t *testing.T, recipient protocol.ChainID, roomCount int) func(*inbox.Inbox, *stream.Selection) []v4.Message {
+	return func(parked *inbox.Inbox, selection *stream.Selection) []v4.Message {
+		messages := takeInRotation(t, recipient, roomCount)(parked, selection)
+		oldest, found, err := parked.FindOldest(recipient, nil)
+		require.NoError(t, err)
+		if !found || !selection.ServesOldest || slices.ContainsFunc(messages, func(message v4.Message) bool { return message.Equal(&oldest.Message) }) {
+			return messages
+		}
+		return append([]v4.Message{oldest.Message}, messages...)
+	}
+}
+
+// Each leader stays inside one rule. The time includes the wait for a voter's poll.
+func TestNoMessageIsPassedOverForMuchMoreThan6Seconds(t *testing.T) {
+	const victimSequence = 2
+	isVictim := func(message *v4.Message) bool { return message.Sequence == victimSequence && message.Amount == 0 }
+	withhold := func(s *stream.Selection) { s.CutRange(0, 0) }
+	for name, injectFault := range map[string]func(source, faulty *partition){
+		"range that is released in steps": func(_, faulty *partition) {
+			faulty.changeSelection = withhold
+			faulty.scheduler.Schedule(3*time.Second, func() {
+				faulty.changeSelection = func(s *stream.Selection) { s.CutRange(0, 1-uint64(len(faulty.consumed[0]))) }
+			})
+		},
+		"range that is parked late": func(_, faulty *partition) {
+			faulty.changeSelection, faulty.shouldPark = withhold, isVictim
+			faulty.scheduler.Schedule(3*time.Second, func() { faulty.changeSelection = nil })
+		},
+		"range of a source that backdates its batches": func(source, faulty *partition) {
+			faulty.changeSelection, source.isTimeFrozen = withhold, true
+			source.changeSelection = func(s *stream.Selection) { *s = stream.Selection{} }
+		},
+		"parked beside full ranges": func(_, faulty *partition) {
+			faulty.shouldPark = isVictim
+			faulty.partitions[2].pay(faulty, 200*batchLimit)
+		},
+		"parked beside full takes from the inbox": func(_, faulty *partition) {
+			faulty.shouldPark = func(*v4.Message) bool { return true }
+			faulty.partitions[2].pay(faulty, 200*batchLimit)
+			faulty.chooseTakes = func(parked *inbox.Inbox, s *stream.Selection) []v4.Message {
+				return slices.DeleteFunc(takeInRotation(t, faulty.chains[0], 2*batchLimit)(parked, s), func(m v4.Message) bool { return isVictim(&m) })
+			}
+		},
+		"relay with subscribers beside a backlog": func(source, faulty *partition) {
+			faulty.shouldPark, faulty.hasSubscribers = isVictim, true
+			faulty.pay(source, 50_000)
+			source.changeSelection = func(s *stream.Selection) { s.CutRange(faulty.id, 100) }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1)
+			source, faulty := c.partitions[0], c.partitions[1]
+			c.scheduler.RunFor(time.Second)
+			injectFault(source, faulty)
+			source.pay(faulty, 1)
+			c.scheduler.RunFor(time.Second)
+			source.pay(faulty, 1)
+			source.pending[0].Amount = 0
+			c.scheduler.RunFor(6*time.Second + 3*batchInterval)
+			require.Greater(t, faulty.countSuspecting(), c.committee.Record.FaultLimit())
+		})
+	}
+}
+
+func TestVotersSuspectALeaderThatServesABacklogSlowly(t *testing.T) {
+	for name, injectFault := range map[string]func(*partition){
+		"one share of the range every 4 s": func(faulty *partition) {
+			faulty.changeSelection = func(s *stream.Selection) {
+				if s.CutRange(0, minServedItems); faulty.nodes[0].tip.Header.Height%80 != 0 {
+					s.CutRange(0, 0)
+				}
+			}
+		},
+		"one parked message in each batch": func(faulty *partition) {
+			faulty.shouldPark, faulty.chooseTakes = func(*v4.Message) bool { return true }, takeLikeACorrectLeader(t, faulty.chains[0], 1)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1)
+			injectFault(c.partitions[1])
+			c.partitions[0].pay(c.partitions[1], 10_000)
+			c.scheduler.RunFor(6*time.Second + 3*batchInterval)
+			require.Greater(t, c.partitions[1].countSuspecting(), c.committee.Record.FaultLimit())
+		})
 	}
 }
 
@@ -232,21 +321,23 @@ func TestVotersDoNotSuspectACorrectLeader(t *testing.T) {
 			// Without acks, the voter's provider can still deliver what the voter has yet to consume.
 			source.changeSelection = func(s *stream.Selection) { s.DropAck(destination.id) }
 		},
-		"full batches": func(source, destination *partition) {
-			destination.shouldPark = func(message *v4.Message) bool { return message.Sequence == 1 }
-			source.pay(destination, 150*batchLimit)
-			source.scheduler.Schedule(150*batchInterval, func() { destination.isStopped = true })
+		"inbox with more than a batch takes": func(source, destination *partition) {
+			destination.shouldPark = func(*v4.Message) bool { return true }
+			destination.chooseTakes = takeLikeACorrectLeader(t, destination.chains[0], minTakenMessages)
+			source.pay(destination, 100*batchLimit)
 		},
 		"stopped recipient": func(_, destination *partition) {
 			destination.shouldPark, destination.isStopped = func(*v4.Message) bool { return true }, true
 		},
 		"relay behind a backlog": func(source, destination *partition) {
 			destination.shouldPark, destination.hasSubscribers = func(*v4.Message) bool { return true }, true
+			destination.chooseTakes = takeLikeACorrectLeader(t, destination.chains[0], 0)
 			destination.pay(source, 20_000)
 			source.changeSelection = func(s *stream.Selection) { s.CutRange(destination.id, 50) }
 		},
-		"slow relay": func(_, destination *partition) {
-			destination.shouldPark, destination.chooseTakes = func(*v4.Message) bool { return true }, takeInRotation(t, destination.chains[0], 1)
+		"slow batches behind a backlog": func(source, destination *partition) {
+			source.pay(destination, 20*batchLimit)
+			destination.batchGap = 1400 * time.Millisecond
 		},
 		"no member has a message": func(source, destination *partition) {
 			destination.isHalted = true
@@ -291,25 +382,47 @@ func TestALeaderHasWorkForParkedMessagesOfRunningChains(t *testing.T) {
 	require.True(t, c.scheduler.RunUntil(batchInterval, leader.HasMessages))
 }
 
+func (p *partition) listStreamRoom() []int {
+	return p.nodes[p.leader].service.Select(0, 0, nil).(*stream.Selection).StreamRoom
+}
+
 func TestABacklogLeavesNoRoomUnlessItsDestinationHasStalled(t *testing.T) {
 	c := newCluster(t, 1)
 	source, destination := c.partitions[0], c.partitions[1]
-	getRoom := func() []int {
-		return source.nodes[source.leader].service.Select(0, 0, nil).(*stream.Selection).StreamRoom
-	}
 	destination.isHalted = true
-	source.pay(destination, 10*batchLimit)
+	source.sendPayroll(destination, 10*batchLimit)
 	c.scheduler.RunFor(2 * batchInterval)
-	require.Equal(t, []int{2 * batchLimit, -8 * batchLimit, 2 * batchLimit}, getRoom())
+	require.Equal(t, []int{2 * batchLimit, -8 * batchLimit, 2 * batchLimit}, source.listStreamRoom())
 
 	c.scheduler.RunFor(time.Second)
-	require.Equal(t, batchLimit, getRoom()[destination.id])
+	require.Equal(t, batchLimit, source.listStreamRoom()[destination.id])
 
+	source.sendPayroll(destination, 10*batchLimit)
 	destination.isHalted = false
 	c.scheduler.RunFor(3 * batchInterval)
-	require.Negative(t, getRoom()[destination.id])
+	require.Negative(t, source.listStreamRoom()[destination.id])
 	c.requireSettled(time.Second)
-	require.Equal(t, 2*batchLimit, getRoom()[destination.id])
+	require.Equal(t, 2*batchLimit, source.listStreamRoom()[destination.id])
+}
+
+func TestInputsWithSeveralMessagesGetAQuarterOfADrainingBacklog(t *testing.T) {
+	const backlogCount, legCount = 60 * batchLimit, 64
+	c := newCluster(t, 1)
+	source, destination := c.partitions[0], c.partitions[1]
+	destination.isHalted = true
+	source.pay(destination, backlogCount)
+	c.scheduler.RunFor(2 * time.Second)
+	destination.isHalted = false
+	c.scheduler.RunFor(3 * batchInterval)
+	sentCount := 0
+	source.changeSelection = func(s *stream.Selection) {
+		for room := s.StreamRoom[destination.id]; room > 0; room -= legCount {
+			source.sendPayroll(destination, legCount)
+			sentCount += legCount
+		}
+	}
+	c.scheduler.RunFor(40 * batchInterval)
+	require.InDelta(t, len(destination.consumed[source.id])/acksPerCredit, sentCount, batchLimit)
 }
 
 func TestEveryNodeOfBothEndsFindsARollback(t *testing.T) {

@@ -34,6 +34,8 @@ type subscriber struct {
 type subscription struct {
 	// ownTick is when the validator's own provider last gave a usable answer, or when this node's term began.
 	ownTick int
+	// ownRangeTick is when it last could deliver the next range, even under an old header.
+	ownRangeTick int
 	// latest is the request that a leader last sent to all its providers.
 	latest stream.Request
 	// substitute is nil unless this node leads.
@@ -72,6 +74,11 @@ func (s *subscriber) startTerm() {
 // isOwnProviderCurrent reports whether the validator's node for source has lately shown that it can deliver.
 func (s *subscriber) isOwnProviderCurrent(source protocol.PartitionID) bool {
 	return s.tickCount-s.subscriptions[source].ownTick <= answerLifetimeTicks
+}
+
+// canOwnProviderDeliver is isOwnProviderCurrent for any header, because the source's leader may backdate them.
+func (s *subscriber) canOwnProviderDeliver(source protocol.PartitionID) bool {
+	return s.tickCount-s.subscriptions[source].ownRangeTick <= answerLifetimeTicks
 }
 
 func (s *subscriber) handleUnreachableProvider(source protocol.PartitionID) {
@@ -165,8 +172,12 @@ func (s *subscriber) handleDelivery(from protocol.PublicKey, delivery *stream.De
 	}
 	next := s.receiver.BuildRequest(header.Partition)
 	// A provider that lags, or that has a gap, counts as silent.
-	if s.isRecent(header) && delivery.Range.Start.Length() <= next.Start {
+	hasRange := delivery.Range.Start.Length() <= next.Start
+	if hasRange && s.isRecent(header) {
 		*answerTick = s.tickCount
+	}
+	if hasRange && from == s.Self {
+		current.ownRangeTick = s.tickCount
 	}
 	// A duplicate gets no new request, so that duplicates do not multiply.
 	if s.isLeader() && (isNew || next.Start != current.latest.Start) {

@@ -47,7 +47,7 @@ func (s *Service) RejectOldHeaders(source protocol.PartitionID, before protocol.
 
 // MayExceedTip implements engine.TipProvider.
 func (s *Service) MayExceedTip(body engine.Body, source protocol.PartitionID, tip *recovery.Tip) bool {
-	wrapped, isVersion4 := body.(interface{ UnwrapVersion4() *v4.Batch })
+	wrapped, isVersion4 := body.(version4Body)
 	if !isVersion4 || int(s.node.Partition) >= len(tip.Outgoing) || body.FindEpochChange() != nil {
 		return true
 	}

@@ -4,73 +4,87 @@ import (
 	"slices"
 	"time"
 
-	"github.com/corvane-pay/cairn/internal/engine"
-	"github.com/corvane-pay/cairn/internal/ledger/v4/inbox"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 )
 
 const (
-	// A voter complains about an input that batches have left out for complaintIntervals, and
-	// suspects the leader after suspicionIntervals. Both are in units of Config.RetryInterval.
-	complaintIntervals, suspicionIntervals = 2, 5
-	// minServedMessages is what a batch of a correct leader takes from all backlogs together, whatever its size limit.
-	minServedMessages = 128
-	// A batch that consumes fullBatchMessages messages may have no room for parked ones, whatever this node's own limit.
-	fullBatchMessages = 1024
+	// An input is overdue after overdueIntervals, and a voter suspects the leader after suspicionIntervals.
+	// Both are in units of Config.RetryInterval.
+	overdueIntervals, suspicionIntervals = 2, 5
+	// minServedItems is the number of messages and acks that a correct leader's batches have between those two times.
+	minServedItems = 128
+	// minBatchLimit is what a correct leader's limit is at least in round 0, unless the configuration has a lower one.
+	minBatchLimit = 1024
 )
 
-// watch finds a leader that leaves a range, an ack or a running chain's oldest parked message waiting although its
-// batches have room. It knows what a leader could have from the deliveries of the validator's own providers. Only
-// the time of batches counts, so that a pause of the partition or a lag of this node blames nobody.
+// watch finds a leader that leaves a range, an ack or a parked message waiting although its batches have room.
+// It knows what a leader could have from the deliveries of the validator's own providers.
 type watch struct {
 	*node
-	isProviderCurrent func(source protocol.PartitionID) bool
+	canProviderDeliver func(source protocol.PartitionID) bool
+	clock              batchClock
 	// sources is indexed by partition.
 	sources []sourceWatch
-	// parked is nil unless a parked message is watched.
-	parked          *parkedWatch
-	isReadingParked bool
-	batchTime       time.Time
-	isSuspecting    bool
-	suspicionCount  uint64
+	parked  *inboxWatch
+	// termStart is the time on clock at which the leader has changed.
+	termStart      time.Duration
+	isSuspecting   bool
+	suspicionCount uint64
 }
 
 type sourceWatch struct {
+	// The values of messages are sent lengths, and those of acks are heights.
+	messages, acks offerHistory
 	consumedLength uint64
-	// The target of messages is a consumed length, and that of ack is the height of an ack.
-	messages, ack expectation
+	// servedTime is when batches last completed the source's quota, of which they have had arrivalCount and itemCount since.
+	servedTime              time.Duration
+	arrivalCount, itemCount int
 }
 
-// expectation is a wait for a growing value to reach target. The zero expectation waits for nothing.
-type expectation struct {
-	target uint64
-	waited time.Duration
+// offerHistory holds, in ascending order, when a provider first offered each value that no batch has reached.
+type offerHistory []timedOffer
+
+type timedOffer struct {
+	value uint64
+	time  time.Duration
 }
 
-// advance follows a batch, after which the value is current and could be available. It starts a new wait once the old one is over.
-func (e *expectation) advance(current, available uint64, isExcused bool, elapsed time.Duration) {
-	if current < e.target && current < available && !isExcused {
-		e.waited += elapsed
-	} else {
-		*e = expectation{target: available}
+// recordOffer takes the value that is available now, which is 0 if the provider has none.
+func (h *offerHistory) recordOffer(current, available uint64, now time.Duration) {
+	if last := len(*h) - 1; last >= 0 && available < (*h)[last].value {
+		*h = nil
+	}
+	if last := len(*h) - 1; available > current && (last < 0 || available > (*h)[last].value) {
+		*h = append(*h, timedOffer{available, now})
 	}
 }
 
-type parkedWatch struct {
-	inbox.Entry
-	// turnCount is the number of other messages that the rotation may give the recipient first.
-	turnCount int
-	waited    time.Duration
+func (h *offerHistory) dropUpTo(current uint64) {
+	for len(*h) > 0 && (*h)[0].value <= current {
+		*h = (*h)[1:]
+	}
 }
 
-func newWatch(shared *node, isProviderCurrent func(protocol.PartitionID) bool) *watch {
-	return &watch{node: shared, isProviderCurrent: isProviderCurrent, sources: make([]sourceWatch, shared.countPartitions())}
+func newWatch(shared *node, canProviderDeliver func(protocol.PartitionID) bool) *watch {
+	w := &watch{node: shared, canProviderDeliver: canProviderDeliver, clock: batchClock{node: shared}, parked: newInboxWatch(shared)}
+	for _, state := range shared.Streams.States() {
+		w.sources = append(w.sources, sourceWatch{consumedLength: state.Consumed.Length})
+	}
+	return w
 }
 
+// startTerm keeps the offers, so a new leader gets only the time from overdue to suspected for those that have waited.
 func (w *watch) startTerm() {
-	clear(w.sources)
-	w.parked, w.isSuspecting = nil, false
+	w.termStart, w.isSuspecting = w.clock.estimateNow(), false
+	for index := range w.sources {
+		w.sources[index].restartQuota(w.termStart)
+	}
+	w.parked.forgetRecipients()
+}
+
+func (s *sourceWatch) restartQuota(now time.Duration) {
+	s.servedTime, s.arrivalCount, s.itemCount = now, 0, 0
 }
 
 func (w *watch) takeSuspicion() bool {
@@ -79,115 +93,126 @@ func (w *watch) takeSuspicion() bool {
 	return isSuspecting
 }
 
-func (w *watch) checkBatch(body engine.Body) {
-	elapsed := w.measureBatch()
-	if w.isLeader() {
-		return
+func (n *node) getOverdueWait() time.Duration { return overdueIntervals * n.RetryInterval }
+
+// getMinBatchLimit returns what the limit of a correct leader's batches is at least.
+func (n *node) getMinBatchLimit() int { return min(minBatchLimit, n.GetBatchLimit()) }
+
+// measureWait returns how long the oldest of offers has waited. It counts as only just overdue at excusedTime.
+func (w *watch) measureWait(offers offerHistory, excusedTime time.Duration) time.Duration {
+	if len(offers) == 0 {
+		return 0
 	}
-	position, batchLimit := w.getPosition(), w.GetBatchLimit()
-	minShare := uint64(max(w.getMinBatchLimit()/len(w.sources), 1))
-	longestWait := w.checkParked(body, batchLimit, elapsed)
-	for source := range w.countPartitions() {
-		watched, offer := &w.sources[source], w.receiver.GetOffer(source, position)
-		consumedLength, isUnknown := w.Streams.States()[source].Consumed.Length, !w.isProviderCurrent(source)
-		watched.messages.advance(consumedLength, offer.SentLength, isUnknown || consumedLength-watched.consumedLength >= minShare, elapsed)
-		watched.ack.advance(uint64(position.Peers[source].Height), uint64(offer.AckHeight), isUnknown, elapsed)
-		watched.consumedLength = consumedLength
-		longestWait = max(longestWait, watched.messages.waited, watched.ack.waited)
+	return w.clock.batchTime - max(offers[0].time, excusedTime-w.getOverdueWait())
+}
+
+// checkBatch follows the commit of body.
+func (w *watch) checkBatch(body *v4.Body) {
+	elapsed := w.clock.recordBatch()
+	longestWait := w.parked.checkBatch(body, elapsed, func(source protocol.PartitionID) uint64 { return w.sources[source].consumedLength })
+	itemCount := len(body.Acks) + len(body.Parked)
+	for index := range body.Blocks {
+		itemCount += len(body.Blocks[index].Consumed)
 	}
-	if longestWait >= suspicionIntervals*w.RetryInterval && !w.isSuspecting {
+	for source, state := range w.Streams.States() {
+		watched := &w.sources[source]
+		if state.Consumed.Length > watched.consumedLength {
+			w.checkArrivals(watched, state.Consumed.Length, len(body.Parked) > 0)
+		}
+		w.countItems(watched, itemCount)
+		watched.acks.dropUpTo(uint64(w.GetPeers()[source].Height))
+		longestWait = max(longestWait, w.measureWait(watched.messages, watched.servedTime), w.measureWait(watched.acks, w.termStart))
+	}
+	if longestWait >= suspicionIntervals*w.RetryInterval && !w.isSuspecting && !w.isLeader() {
 		w.isSuspecting = true
 		w.suspicionCount++
 	}
 }
 
-// getMinBatchLimit returns what the limit of a correct leader's batches is at least.
-func (w *watch) getMinBatchLimit() int { return min(minServedMessages, w.GetBatchLimit()/2) }
-
-// mustConsume reports whether every correct leader would let recipient consume its parked messages.
-func (w *watch) mustConsume(recipient protocol.ChainID) bool {
-	return w.canConsume(recipient, w.getMinBatchLimit())
+// checkArrivals lets a message that the batch has parked keep the time for which it has waited in its stream.
+func (w *watch) checkArrivals(watched *sourceWatch, consumedLength uint64, hasParked bool) {
+	if hasParked {
+		w.parked.recordStreamWait(w.measureWait(watched.messages, watched.servedTime))
+	}
+	watched.arrivalCount += int(consumedLength - watched.consumedLength)
+	watched.consumedLength = consumedLength
+	watched.messages.dropUpTo(consumedLength)
 }
 
-// measureBatch returns the local time that the tip accounts for. An old timestamp means that this node lags,
-// unless the certificate has its vote: then the leader has backdated the batch.
-func (w *watch) measureBatch() time.Duration {
-	now := w.Loop.Now()
-	elapsed := min(max(now.Sub(w.batchTime), 0), w.RetryInterval)
-	w.batchTime = now
-	if w.isRecent(&w.tip.Header) || w.hasOwnVote() {
-		return elapsed
+// countItems excuses an overdue backlog whenever batches have taken from it half of what one batch of a correct leader would,
+// and have had minServedItems in all.
+func (w *watch) countItems(watched *sourceWatch, itemCount int) {
+	if w.measureWait(watched.messages, watched.servedTime) < w.getOverdueWait() {
+		watched.arrivalCount, watched.itemCount = 0, 0
+		return
 	}
-	return 0
-}
-
-func (w *watch) hasOwnVote() bool {
-	record, isKnown := w.Verifier.FindEpoch(w.tip.Header.Epoch)
-	if !isKnown {
-		return false
+	watched.itemCount += itemCount
+	if limit := w.getMinBatchLimit(); watched.arrivalCount >= max(limit/2/len(w.sources), 1) && watched.itemCount >= min(limit, minServedItems) {
+		watched.restartQuota(w.clock.batchTime)
 	}
-	member, isMember := record.FindMember(w.Self)
-	return isMember && slices.ContainsFunc(w.tip.Votes, func(vote protocol.Vote) bool { return vote.Member == member })
-}
-
-// checkParked returns how long batches with room have left the watched parked message waiting.
-func (w *watch) checkParked(body engine.Body, batchLimit int, elapsed time.Duration) time.Duration {
-	watched := w.parked
-	if watched == nil {
-		return 0
-	}
-	if !w.Inbox.HasParked(w.Verifier.Network().PartitionOf(watched.Sender), watched.Sequence, 1) || !w.mustConsume(watched.Recipient) {
-		w.parked = nil
-		return 0
-	}
-	previousTurnCount, consumedCount := watched.turnCount, 0
-	for consumed := range body.IterateConsumed {
-		consumedCount++
-		if consumed.Recipient == watched.Recipient {
-			watched.turnCount--
-		}
-	}
-	isRotating := watched.turnCount < previousTurnCount && watched.turnCount >= 0
-	if hasRoom := consumedCount < min(batchLimit/2, fullBatchMessages); hasRoom && !isRotating {
-		watched.waited += elapsed
-	}
-	return watched.waited
 }
 
 func (w *watch) runTick() {
-	if w.isLeader() || w.tickCount%complaintTicks != 0 {
+	if w.isLeader() {
 		return
 	}
+	position, now := w.getPosition(), w.clock.estimateNow()
 	for source := range w.countPartitions() {
-		if watched := &w.sources[source]; max(watched.messages.waited, watched.ack.waited) >= complaintIntervals*w.RetryInterval {
+		watched, offer := &w.sources[source], w.receiver.GetOffer(source, position)
+		if !w.canProviderDeliver(source) {
+			offer.SentLength, offer.AckHeight = 0, 0
+		}
+		watched.messages.recordOffer(watched.consumedLength, offer.SentLength, now)
+		watched.acks.recordOffer(uint64(position.Peers[source].Height), uint64(offer.AckHeight), now)
+		if w.tickCount%complaintTicks == 0 && (w.isNeglected(watched.messages, watched.servedTime) || w.isNeglected(watched.acks, w.termStart)) {
 			w.sendMessage(w.leader, w.Partition, kindComplaint, &complaint{source})
 		}
 	}
-	if w.parked == nil && !w.isReadingParked {
-		w.chooseParked()
+	if w.tickCount%complaintTicks == 0 {
+		w.parked.updateRecipients()
 	}
 }
 
-// chooseParked starts to watch the oldest message of a random chain that has waited for an interval.
-func (w *watch) chooseParked() {
-	recipients := w.Inbox.ListWaitingSince(w.tip.Header.Timestamp.Add(-w.RetryInterval))
-	if !w.isRecent(&w.tip.Header) {
-		// The leader may hold the timestamps back.
-		recipients = w.Inbox.ListWaitingSince(w.tip.Header.Timestamp)
-	}
-	recipients = slices.DeleteFunc(recipients, func(recipient protocol.ChainID) bool { return !w.mustConsume(recipient) })
-	if len(recipients) == 0 {
-		return
-	}
-	recipient, messages := recipients[w.Rand.IntN(len(recipients))], w.Inbox.Map()
-	chosen := &parkedWatch{turnCount: int(w.Inbox.CountMessages(recipient)) + v4.CongestionThreshold}
-	var found bool
-	w.isReadingParked = true
-	// A later save may have deleted a page. The next tick then tries again, and an execution reports a damaged one.
-	w.Loop.Offload(func() { chosen.Entry, found, _ = inbox.ReadOldest(messages, recipient) }, func() {
-		w.isReadingParked = false
-		if found {
-			w.parked = chosen
+// isNeglected reports an overdue offer for which the leader has had no excuse during the last interval.
+func (w *watch) isNeglected(offers offerHistory, excusedTime time.Duration) bool {
+	return w.measureWait(offers, excusedTime) >= w.getOverdueWait() && w.clock.batchTime-excusedTime >= w.RetryInterval
+}
+
+// batchClock advances only with batches, so that a pause of the partition or a lag of this node blames nobody.
+type batchClock struct {
+	*node
+	batchTime time.Duration
+	// applyTime is the local time of the tip, and voteTime that of the latest old batch whose certificate has this node's vote.
+	applyTime, voteTime time.Time
+}
+
+// estimateNow returns what batchTime would be after a batch at this instant.
+func (c *batchClock) estimateNow() time.Duration {
+	return c.batchTime + min(max(c.Loop.Now().Sub(c.applyTime), 0), c.getMaxBatchAge())
+}
+
+// recordBatch returns the time that the tip adds. An old timestamp means that this node lags,
+// unless a certificate has lately had its vote: then the leader has backdated the batch.
+func (c *batchClock) recordBatch() time.Duration {
+	now, elapsed := c.Loop.Now(), c.estimateNow()-c.batchTime
+	c.applyTime = now
+	if !c.isRecent(&c.tip.Header) {
+		if c.hasOwnVote() {
+			c.voteTime = now
 		}
-	})
+		if now.Sub(c.voteTime) >= (suspicionIntervals-overdueIntervals)*c.RetryInterval {
+			return 0
+		}
+	}
+	c.batchTime += elapsed
+	return elapsed
+}
+
+func (c *batchClock) hasOwnVote() bool {
+	record, isKnown := c.Verifier.FindEpoch(c.tip.Header.Epoch)
+	if !isKnown {
+		return false
+	}
+	member, isMember := record.FindMember(c.Self)
+	return isMember && slices.ContainsFunc(c.tip.Votes, func(vote protocol.Vote) bool { return vote.Member == member })
 }

@@ -198,7 +198,7 @@ func (m *model) requireQueries(t *testing.T, random *rand.Rand, f *fixture) {
 		require.Contains(t, f.inbox.ListWaitingSince(oldest.ParkTime), recipient)
 		expected = append(expected, Recipient{recipient, uint64(len(entries)), oldest.ParkTime})
 		if random.IntN(2) == 0 {
-			entry, found, err := f.inbox.FindOldest(recipient)
+			entry, found, err := f.inbox.FindOldest(recipient, nil)
 			require.NoError(t, err)
 			require.True(t, found)
 			require.Equal(t, oldest, entry)

@@ -10,6 +10,16 @@ import (
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 )
 
+// What a correct leader offers to a batch. Voters rely on these.
+const (
+	// BatchMessages is the number of parked messages.
+	BatchMessages = 2048
+	// MinShare is the least that a recipient gets of them in its turn.
+	MinShare = 16
+	// PriorityRecipients is the number of recipients whose oldest messages come first in a batch that serves those.
+	PriorityRecipients = BatchMessages / 4
+)
+
 // seekThreshold is the number of one queue's messages after which a seek to the next queue is cheaper than iteration.
 const seekThreshold = 32
 
@@ -71,7 +81,11 @@ func (i *Inbox) ListWaitingSince(latest protocol.Timestamp) (chains []protocol.C
 }
 
 // FindOldest returns the oldest message of recipient, and among equally old ones that of the lowest sender.
-func (i *Inbox) FindOldest(recipient protocol.ChainID) (entry Entry, found bool, err error) {
+// It omits each queue whose head isHeld reports, which may be nil.
+func (i *Inbox) FindOldest(recipient protocol.ChainID, isHeld func(*v4.Message) bool) (entry Entry, found bool, err error) {
+	if isHeld != nil {
+		return ReadOldest(i.messages, recipient, isHeld)
+	}
 	if i.CountMessages(recipient) == 0 {
 		return entry, false, nil
 	}
@@ -79,18 +93,22 @@ func (i *Inbox) FindOldest(recipient protocol.ChainID) (entry Entry, found bool,
 	if err != nil {
 		return entry, false, err
 	}
-	return readOldest(i.messages, recipient, oldest.sender, oldest.sender)
+	return readOldest(i.messages, recipient, oldest.sender, oldest.sender, nil)
 }
 
 // ReadOldest is Inbox.FindOldest for a result of Inbox.Map, which any goroutine may read.
-func ReadOldest(messages merkle.Map, recipient protocol.ChainID) (entry Entry, found bool, err error) {
-	return readOldest(messages, recipient, 0, math.MaxUint64)
+func ReadOldest(messages merkle.Map, recipient protocol.ChainID, isHeld func(*v4.Message) bool) (entry Entry, found bool, err error) {
+	return readOldest(messages, recipient, 0, math.MaxUint64, isHeld)
 }
 
-func readOldest(messages merkle.Map, recipient, firstSender, lastSender protocol.ChainID) (entry Entry, found bool, err error) {
+func readOldest(
+	messages merkle.Map, recipient, firstSender, lastSender protocol.ChainID, isHeld func(*v4.Message) bool,
+) (entry Entry, found bool, err error) {
 	err = iterateHeads(messages, recipient, firstSender, lastSender, func(head item, value []byte) bool {
 		if !found || head.parkTime < entry.ParkTime {
-			entry, found = decodeEntry(head.sequence, value), true
+			if older := decodeEntry(head.sequence, value); isHeld == nil || !isHeld(&older.Message) {
+				entry, found = older, true
+			}
 		}
 		return true
 	})
@@ -101,7 +119,7 @@ func readOldest(messages merkle.Map, recipient, firstSender, lastSender protocol
 func (i *Inbox) findOldest(recipient protocol.ChainID) (item, error) {
 	stored := i.recipients[recipient]
 	if stored.oldest.sequence == 0 {
-		entry, _, err := ReadOldest(i.messages, recipient)
+		entry, _, err := ReadOldest(i.messages, recipient, nil)
 		if err != nil {
 			return item{}, err
 		}

@@ -67,7 +67,13 @@ func TestHaltedPartitionNeitherGrowsAFullStreamNorStopsARelay(t *testing.T) {
 	n.submitTransfer(payers[0], toHalted...)
 	n.certifyBatch(remote, 0, &partition.Input{Epoch: n.epoch, Operations: n.pending[remote]}) // It has no ack that lists the full stream.
 	n.runWithout(halted, 2)
-	require.EqualValues(t, 1, n.nodes[0][own].Inbox().CountMessages(relay))
+	oldest, found, err := n.nodes[0][own].Inbox().FindOldest(relay, nil)
+	require.NoError(t, err)
+	require.True(t, found)
+	isHeld := n.nodes[0][own].NewHoldFilter(relay)
+	require.True(t, isHeld(&oldest.Message))
+	oldest.FinalRecipient = payers[2]
+	require.False(t, isHeld(&oldest.Message))
 	informed := n.submitTransfer(payers[0], toHalted...)
 	n.submitTransfer(payers[1], routeThroughRelay(protocol.Leg{Recipient: payers[2], Amount: 1})...)
 	n.runWithout(halted, 4)
@@ -90,6 +96,30 @@ func TestInputThatWaitsForRoomDelaysOnlyItsSender(t *testing.T) {
 	for range 2 { // The messages first arrive, and then come from the inbox.
 		n.runRound(func(_ protocol.PartitionID, input *partition.Input) { input.StreamRoom = []int{0} })
 		require.EqualValues(t, initialBalance+100, n.getBalance(relay))
+	}
+	n.settlePayments()
+}
+
+func TestOldestParkedMessageAndTheNextOfTheRotationNeedNoRoom(t *testing.T) {
+	const oldestPayer = 5
+	n := newTestNetwork(t, networkOptions{partitionCount: 1, nodeCount: 2, chainCount: 6, relayCount: 1})
+	n.subscribeToRelay(6)
+	withoutRoom := func(_ protocol.PartitionID, input *partition.Input) { input.StreamRoom = []int{0} }
+	for _, payer := range []protocol.ChainID{oldestPayer, 2, 3, 4} {
+		n.submitTransfer(payer, routeThroughRelay(newLegs(3, 6, 1)...)...)
+		n.runRound(func(_ protocol.PartitionID, input *partition.Input) {
+			input.Skip = func(chain protocol.ChainID) bool { return chain == relay }
+		})
+	}
+	n.runRound(withoutRoom)
+	for _, expected := range [][]protocol.ChainID{{oldestPayer, 2}, {oldestPayer, 3}, {oldestPayer, 4}} {
+		input := n.newInput(0, 0)
+		input.StreamRoom, input.ServesOldest = []int{0}, true
+		var senders []protocol.ChainID
+		for _, consumed := range getBlock(&n.certifyBatch(0, 0, input).Body, relay).Consumed {
+			senders = append(senders, consumed.Sender)
+		}
+		require.Equal(t, expected, senders)
 	}
 	n.settlePayments()
 }

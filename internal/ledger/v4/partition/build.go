@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/corvane-pay/cairn/internal/ledger/v4/inbox"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 )
@@ -28,9 +29,11 @@ type Input struct {
 	Skip func(protocol.ChainID) bool
 	// StreamRoom is nil, or holds for each destination how many messages the inputs with several may still add. Such an input
 	// starts only while each of its streams has room, so that other payers wait behind at most that backlog and one input.
-	StreamRoom  []int
-	EpochChange *protocol.EpochChange
-	Limits      Limits
+	StreamRoom []int
+	// ServesOldest lets each recipient take its oldest parked message, and the next of its rotation, whatever the StreamRoom.
+	ServesOldest bool
+	EpochChange  *protocol.EpochChange
+	Limits       Limits
 }
 
 // Limits bounds a built batch. A field that is 0 has its default.
@@ -51,10 +54,6 @@ const (
 	maxPayoutBytes = 2 << 20
 	// maxCheckpoints is the largest Limits.Checkpoints.
 	maxCheckpoints = 8192
-	// defaultInboxMessages is the default of Limits.InboxMessages.
-	defaultInboxMessages = 2048
-	// minInboxShare is the least number of messages that a recipient may take from the inbox in its turn.
-	minInboxShare = 16
 	// blockOverheadBytes bounds the encoded size of a block without its inputs.
 	blockOverheadBytes = 160
 )
@@ -62,7 +61,7 @@ const (
 func (l Limits) fillDefaults() Limits {
 	return Limits{
 		Bytes:         min(cmp.Or(l.Bytes, maxInputBytes), maxInputBytes),
-		InboxMessages: cmp.Or(l.InboxMessages, defaultInboxMessages),
+		InboxMessages: cmp.Or(l.InboxMessages, inbox.BatchMessages),
 		Checkpoints:   min(cmp.Or(l.Checkpoints, maxCheckpoints), maxCheckpoints),
 	}
 }
@@ -140,6 +139,8 @@ type builder struct {
 	// messages holds the candidates from the inbox, which parked owns, and then the arrivals in order.
 	messages []*v4.Message
 	parked   []v4.Message
+	// priorityCount is the number of the first messages that need no StreamRoom.
+	priorityCount int
 	// isConsumed has an element for each of messages.
 	isConsumed []bool
 	// groupEnds holds the end in candidates of each chain.
@@ -197,28 +198,6 @@ func (b *builder) isSkipped(chain protocol.ChainID) bool {
 func (b *builder) addMessage(kind candidateKind, message *v4.Message) {
 	b.candidates = append(b.candidates, candidate{message.Recipient, uint32(len(b.messages)), kind})
 	b.messages = append(b.messages, message)
-}
-
-// addParked shares the limit equally among the recipients, those with the oldest messages first.
-func (b *builder) addParked() error {
-	b.parked = b.parked[:0]
-	queues := b.execution.partition.inbox
-	if queues.Count() == 0 {
-		return nil
-	}
-	recipients, err := queues.ListRecipients(b.isSkipped)
-	for index := 0; err == nil && index < len(recipients) && len(b.parked) < b.limits.InboxMessages; index++ {
-		share := max((b.limits.InboxMessages-len(b.parked))/(len(recipients)-index), minInboxShare)
-		b.parked, err = queues.AppendNext(b.parked, recipients[index].Chain, share)
-	}
-	budget := byteBudget{limit: b.limits.Bytes}
-	if excess := slices.IndexFunc(b.parked, func(m v4.Message) bool { return !budget.admitItem(m.EncodedSize()) }); excess >= 0 {
-		b.parked = b.parked[:excess]
-	}
-	for index := range b.parked {
-		b.addMessage(candidateParked, &b.parked[index])
-	}
-	return err
 }
 
 // addArrivals takes one message from each source in turn, so that no backlog displaces another stream.

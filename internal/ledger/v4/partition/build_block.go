@@ -52,7 +52,7 @@ func (b *blockBuilder) isRefused(e *Execution, operation *protocol.Operation) bo
 	}
 	applied := v4.Executed{Operation: *operation, Result: protocol.ResultApplied}
 	b.outgoing = applied.AppendOutgoing(b.outgoing[:0], 0)
-	lacksRoom := e.backpressure.checkMessages(b.outgoing) != nil || !b.hasStreamRoom(&e.backpressure)
+	lacksRoom := e.backpressure.checkMessages(b.outgoing) != nil || !b.hasStreamRoom(&e.backpressure, false)
 	return lacksRoom && !e.partition.keys.IsKeyInUse(operation, e.header.Timestamp)
 }
 
@@ -97,7 +97,7 @@ func (b *blockBuilder) addMessages(block *v4.Block, candidates []candidate) erro
 				continue
 			}
 		}
-		if !b.addMessage(message) {
+		if !b.addMessage(message, int(current.index) < parent.priorityCount) {
 			b.addWaitingSender(message.Sender)
 			continue
 		}
@@ -121,14 +121,14 @@ func (b *blockBuilder) addWaitingSender(sender protocol.ChainID) {
 	b.waitingSenders[sender] = true
 }
 
-func (b *blockBuilder) addMessage(message *v4.Message) bool {
+func (b *blockBuilder) addMessage(message *v4.Message, hasPriority bool) bool {
 	action, subscribers, err := b.draft.DecideMessage(b.context, message)
 	if err != nil {
 		return false
 	}
 	b.consumed = append(b.consumed, v4.Consumed{Message: *message, Action: action, Subscribers: subscribers})
 	consumed := &b.consumed[len(b.consumed)-1]
-	if b.outgoing = consumed.AppendOutgoing(b.outgoing[:0], 0); !b.admitOutgoing() {
+	if b.outgoing = consumed.AppendOutgoing(b.outgoing[:0], 0); !b.admitOutgoing(hasPriority) {
 		b.consumed = b.consumed[:len(b.consumed)-1]
 		return false
 	}
@@ -168,18 +168,18 @@ func (b *blockBuilder) addOperation(operation *protocol.Operation) {
 	}
 	b.executed = append(b.executed, b.decision.NewExecuted(operation))
 	b.outgoing = b.executed[len(b.executed)-1].AppendOutgoing(b.outgoing[:0], 0)
-	if b.builder.execution.backpressure.checkMessages(b.outgoing) != nil || !b.admitOutgoing() {
+	if b.builder.execution.backpressure.checkMessages(b.outgoing) != nil || !b.admitOutgoing(false) {
 		b.executed = b.executed[:len(b.executed)-1]
 		return
 	}
 	b.draft.ApplyOperation(b.context, operation, &b.decision)
 }
 
-// admitOutgoing reports whether the batch has room for b.outgoing, and then takes that room.
-func (b *blockBuilder) admitOutgoing() bool {
+// admitOutgoing reports whether the batch has room for b.outgoing, and then takes that room. With hasPriority, it can exceed Input.StreamRoom.
+func (b *blockBuilder) admitOutgoing(hasPriority bool) bool {
 	totals, isWithinLimits := b.totals.addMessages(b.outgoing)
 	backpressure := &b.builder.execution.backpressure
-	if !isWithinLimits || !b.hasStreamRoom(backpressure) {
+	if !isWithinLimits || !b.hasStreamRoom(backpressure, hasPriority) {
 		return false
 	}
 	b.totals = totals
@@ -192,8 +192,8 @@ func (b *blockBuilder) admitOutgoing() bool {
 func (b *blockBuilder) needsStreamRoom() bool { return len(b.outgoing) > 1 && len(b.streamRoom) > 0 }
 
 // hasStreamRoom also keeps forwards, refunds and events from growing a full stream, which no voter requires.
-func (b *blockBuilder) hasStreamRoom(backpressure *backpressure) bool {
-	needsRoom := b.needsStreamRoom()
+func (b *blockBuilder) hasStreamRoom(backpressure *backpressure, hasPriority bool) bool {
+	needsRoom := b.needsStreamRoom() && !hasPriority
 	for index := 0; (needsRoom || backpressure.hasLimits) && index < len(b.outgoing); index++ {
 		destination := backpressure.parameters.PartitionOf(b.outgoing[index].Recipient)
 		if backpressure.isStreamFull[destination] || needsRoom && b.streamRoom[destination] <= 0 {

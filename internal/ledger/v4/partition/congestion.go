@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/corvane-pay/cairn/internal/ledger/v4/account"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 )
@@ -96,6 +97,36 @@ func (f *CongestionFilter) CheckOperation(p *Partition, operation *protocol.Oper
 	applied := v4.Executed{Operation: *operation, Result: protocol.ResultApplied, Subscribers: subscribers, Payout: payout}
 	f.outgoing = applied.AppendOutgoing(f.outgoing[:0], 0)
 	return f.backpressure.checkMessages(f.outgoing)
+}
+
+// NewHoldFilter returns nil unless a stream of p is full. Otherwise it returns a function that reports whether a leader
+// leaves a message to the available chain recipient parked, because it would grow such a stream. Any goroutine may call that.
+func (p *Partition) NewHoldFilter(recipient protocol.ChainID) func(*v4.Message) bool {
+	fullStreams, network := p.congestion.FullStreams, p.config.Network
+	if len(fullStreams) == 0 {
+		return nil
+	}
+	var draft account.Draft
+	slot, _ := p.chains.table.Find(recipient)
+	p.chains.loadDraft(&draft, recipient, slot)
+	// Only a credit causes messages, and of its fields only the presence of a final recipient decides which.
+	decideCredit := func(hasFinalRecipient bool) (decided v4.Consumed) {
+		decided.Kind, decided.HasFinalRecipient = protocol.MessageCredit, hasFinalRecipient
+		decided.Action, decided.Subscribers, _ = draft.DecideMessage(&account.Context{Source: &p.chains}, &decided.Message)
+		decided.Subscribers = slices.Clone(decided.Subscribers)
+		return decided
+	}
+	direct, relayed := decideCredit(false), decideCredit(true)
+	return func(message *v4.Message) bool {
+		consumed := direct
+		if message.HasFinalRecipient {
+			consumed = relayed
+		}
+		consumed.Message = *message
+		return message.Kind == protocol.MessageCredit && slices.ContainsFunc(consumed.AppendOutgoing(nil, 0), func(sent v4.Message) bool {
+			return slices.Contains(fullStreams, network.PartitionOf(sent.Recipient))
+		})
+	}
 }
 
 func newFullStreamError(destination protocol.PartitionID) error {

@@ -21,9 +21,10 @@ type Selection struct {
 	// Acks and Arrivals are in partition order.
 	Acks     []v4.Ack
 	Arrivals []Arrival
-	// StreamRoom is nil, or the leader's partition.Input.StreamRoom.
-	StreamRoom []int
-	sources    []selectedSource
+	// StreamRoom and ServesOldest are the leader's fields of partition.Input.
+	StreamRoom   []int
+	ServesOldest bool
+	sources      []selectedSource
 }
 
 // Arrival is a range with its messages.

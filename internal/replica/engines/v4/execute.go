@@ -116,7 +116,8 @@ func (b *batchExecutor) convertInput(input *engine.BuildInput, header *protocol.
 	offered := &partition.Input{
 		Epoch: input.Epoch, EpochChange: input.EpochChange, Operations: input.Operations, Checkpoints: input.Checkpoints, Skip: input.Skip,
 		Acks: slices.Clone(selection.Acks), Arrivals: make([][]v4.Message, state.network.PartitionCount), StreamRoom: selection.StreamRoom,
-		Limits: partition.Limits{Bytes: options.MaxBatchBytes, Checkpoints: chooseLimit(input.MaxCheckpoints, options.MaxBatchCheckpoints)},
+		ServesOldest: selection.ServesOldest,
+		Limits:       partition.Limits{Bytes: options.MaxBatchBytes, Checkpoints: chooseLimit(input.MaxCheckpoints, options.MaxBatchCheckpoints)},
 	}
 	for _, arrival := range selection.Arrivals {
 		offered.Arrivals[arrival.Partition] = arrival.Messages

@@ -63,7 +63,7 @@ func (s *inboxSurvey) startIfDue(state *chainState) {
 // selectOverdue returns, oldest first, those of chains that have a message that was parked no later than latest.
 func selectOverdue(messages merkle.Map, chains []engine.ParkedChain, latest protocol.Timestamp) (overdue []engine.ParkedChain, _ error) {
 	for _, chain := range chains {
-		oldest, found, err := inbox.ReadOldest(messages, chain.Chain)
+		oldest, found, err := inbox.ReadOldest(messages, chain.Chain, nil)
 		if err != nil {
 			return nil, err
 		}

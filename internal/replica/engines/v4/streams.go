@@ -25,7 +25,9 @@ func (x *Executor) StartStreams(callbacks engine.StreamConfig, tip *protocol.Cer
 		Partition: config.Partition, Self: config.Self, Verifier: config.Verifier, Loop: config.Loop,
 		Streams: p.Streams(), Inbox: p.Inbox(),
 		GetPeers: func() []v4.Peer { return p.State().Peers }, GetCongestion: p.Congestion,
-		CanConsume: func(id protocol.ChainID) bool { return x.IsRunning(id) && !callbacks.IsChainBlocked(id) },
+		CanConsume:    func(id protocol.ChainID) bool { return x.IsRunning(id) && !callbacks.IsChainBlocked(id) },
+		MustConsume:   func(id protocol.ChainID) bool { return x.IsRunning(id) && !callbacks.IsChainConfirmedBlocked(id) },
+		NewHoldFilter: p.NewHoldFilter,
 		HasSubscribers: func(id protocol.ChainID) bool {
 			_, details, err := p.ReadChain(id)
 			return err == nil && len(details.Subscribers) > 0
