@@ -76,6 +76,7 @@ linters:
             - github.com/corvane-pay/cairn/internal/multihash$
             - github.com/corvane-pay/cairn/internal/ring$
             - github.com/corvane-pay/cairn/internal/protocol
+            - github.com/corvane-pay/cairn/internal/recovery$
             - github.com/corvane-pay/cairn/internal/ledger/v4/
           deny:
             - *other-packages

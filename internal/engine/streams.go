@@ -78,11 +78,12 @@ type TipProvider interface {
 	// DescribeTip returns the state after the latest batch, with neither IsFinal nor Change. consumedLengths
 	// holds, for each destination, the length of the prefix that recovery.Outgoing.Proven should have.
 	DescribeTip(consumedLengths []uint64) *recovery.Tip
-	// RejectOldHeaders makes the node use and accept no header of source with a timestamp below before,
-	// apart from the one with tipHash. It replaces the previous call for source.
-	RejectOldHeaders(source protocol.PartitionID, before protocol.Timestamp, tipHash protocol.Hash)
-	// MayExceedTip reports whether body has a message or an ack of source from beyond tip, or concerns a committee change.
-	MayExceedTip(body Body, source protocol.PartitionID, tip *recovery.Tip) bool
+	// SetHeaderFilter replaces the filter for the headers of source.
+	SetHeaderFilter(source protocol.PartitionID, filter recovery.HeaderFilter)
+	// StartRetentionNotices announces recovery.ComputeRetentionNotice of each later batch that a sibling can have in doubt.
+	StartRetentionNotices(coldStart protocol.Timestamp)
+	// MayExceedTip reports whether encodedBody uses a batch of source from beyond tip, or cannot be decoded.
+	MayExceedTip(encodedBody []byte, source protocol.PartitionID, tip *recovery.Tip) bool
 }
 
 // CheckpointRequester is a StreamProvider that can need new checkpoints: in versions 1 to 3 to prove the messages of

@@ -73,8 +73,8 @@ func checkCut(e *Evidence) *cutCheck {
 	check := &cutCheck{Evidence: e, finding: Decision{Cause: CauseSettled}, isChecked: make([]bool, len(tips))}
 	for id, tip := range tips {
 		if own := tips[e.Self]; tip != nil && own != nil {
-			// A partition that votes can still use a lost batch of Self, unless it has confirmed the own tip.
-			check.isChecked[id] = tip == own || tip.IsFinal || e.Partitions[id].ConfirmedHash == own.HeaderHash
+			// A partition can still certify a use of a lost batch of Self, unless it has confirmed the own tip.
+			check.isChecked[id] = tip == own || e.Partitions[id].ConfirmedHash == own.HeaderHash
 		}
 	}
 	for source, tip := range tips {

@@ -67,14 +67,16 @@ func TestOldTipOfARunningPartitionProvesNoLoss(t *testing.T) {
 	require.Equal(t, Continue, Decide(evidence).GetAction())
 }
 
-func TestTipOfAVotingPartitionCountsOnlyIfItConfirmsTheOwn(t *testing.T) {
-	evidence := newConsistentEvidence()
-	own, other := &evidence.Partitions[0], &evidence.Partitions[1]
-	own.Tip.HeaderHash, other.Tip.IsFinal = protocol.Hash{1}, false
-	require.Equal(t, Decision{CauseMissingTip, 1}, Decide(evidence))
+func TestTipCountsOnlyIfItConfirmsTheOwn(t *testing.T) {
+	for _, isFinal := range []bool{false, true} {
+		evidence := newConsistentEvidence()
+		own, other := &evidence.Partitions[0], &evidence.Partitions[1]
+		own.Tip.HeaderHash, other.Tip.IsFinal = protocol.Hash{1}, isFinal
+		require.Equal(t, Decision{CauseMissingTip, 1}, Decide(evidence))
 
-	other.ConfirmedHash = own.Tip.HeaderHash
-	require.Equal(t, Continue, Decide(evidence).GetAction())
+		other.ConfirmedHash = own.Tip.HeaderHash
+		require.Equal(t, Continue, Decide(evidence).GetAction())
+	}
 }
 
 func TestMoreThanFMembersReplaceAMissingTipButOutweighNoContradiction(t *testing.T) {

@@ -1,5 +1,5 @@
 // Package recovery holds the rule that says whether a member may vote after restarts, wipes and rollbacks.
-// It does no I/O and reads no clock, so no timeout can waive the rule. It may import only protocol and codec.
+// It does no I/O and reads no clock, so no timeout can waive the rule. It may import only protocol and its subpackages.
 //
 //  1. Evidence is per partition, and must be sufficient (Answers).
 //  2. A partition is settled if it runs, or if its highest certificate has an intact witness (JudgeHistory).

@@ -57,6 +57,7 @@ func newRecoveryMonitor(config *Config, candidates *candidateSet, listCertificat
 	}
 	reports := make([]receivedSiblingReport, config.Verifier.Network().PartitionCount)
 	m.tips = tipExchange{config: config, candidates: candidates, siblings: make([]siblingTip, len(reports))}
+	m.tips.startTime = protocol.NewTimestamp(config.Loop.Now())
 	m.siblings = siblingSet{config: config, statements: &m.statements, tips: &m.tips, reports: reports, startTime: config.Loop.Now()}
 	return m
 }
@@ -64,6 +65,7 @@ func newRecoveryMonitor(config *Config, candidates *candidateSet, listCertificat
 func (m *recoveryMonitor) attachMachine(machine *consensus.Machine) {
 	m.machine = machine
 	m.siblings.machine, m.tips.machine = machine, machine
+	m.tips.initialHeight = machine.HighestCertificate().Header.Height
 	m.updateDecision()
 }
 
@@ -173,7 +175,7 @@ func (m *recoveryMonitor) setMismatch(mismatch *engine.StreamMismatch) {
 // pollPartitions runs once per maintenance interval.
 func (m *recoveryMonitor) pollPartitions() {
 	m.hasPolledSiblings = false
-	m.tips.rejectOldHeaders()
+	m.tips.updateProvider()
 	m.updateDecision()
 	err, isQuerying := m.checkVoting(), m.machine.Fence() == consensus.FenceQuerying
 	if errors.Is(err, ErrPartitionSuspended) {

@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/recovery"
@@ -22,14 +25,16 @@ type tipExchange struct {
 	siblings []siblingTip
 	// hasCheckedCut is that of recovery.Evidence.
 	hasCheckedCut bool
+	// coldStart is startTime once the replica has sent a final tip after the first launch, and 0 before.
+	startTime, coldStart protocol.Timestamp
+	// initialHeight is the height above which the bodies of Config.Recovered were prepared.
+	initialHeight protocol.BatchHeight
 }
 
 type siblingTip struct {
 	// tip is the latest that the sibling has sent, or nil.
-	tip *recovery.Tip
-	// notBefore and headerHash are the arguments of engine.TipProvider.RejectOldHeaders.
-	notBefore  protocol.Timestamp
-	headerHash protocol.Hash
+	tip    *recovery.Tip
+	filter recovery.HeaderFilter
 }
 
 // isRequired returns recovery.Evidence.ChecksCut.
@@ -42,15 +47,36 @@ func (e *tipExchange) isWaiting() bool { return !e.hasCheckedCut && !e.machine.I
 // setStreams must follow each change of the replica's streams, which may be nil.
 func (e *tipExchange) setStreams(streams engine.StreamProvider) {
 	e.provider, _ = streams.(engine.TipProvider)
-	e.rejectOldHeaders()
+	e.updateProvider()
 }
 
-// rejectOldHeaders also runs periodically, so that a limit from a clock that was ahead does not outlast the correction.
-func (e *tipExchange) rejectOldHeaders() {
-	for partition := 0; partition < len(e.siblings) && e.provider != nil; partition++ {
-		sibling := &e.siblings[partition]
-		sibling.notBefore = min(sibling.notBefore, protocol.NewTimestamp(e.config.Loop.Now()))
-		e.provider.RejectOldHeaders(protocol.PartitionID(partition), sibling.notBefore, sibling.headerHash)
+// updateProvider also runs periodically, so that a limit from a clock that was ahead does not outlast the correction.
+func (e *tipExchange) updateProvider() {
+	if e.provider == nil {
+		return
+	}
+	now := protocol.NewTimestamp(e.config.Loop.Now())
+	for partition := range e.siblings {
+		filter := &e.siblings[partition].filter
+		filter.NotBefore = min(filter.NotBefore, now)
+		filter.DoubtEnd = min(filter.DoubtEnd, recovery.ComputeDoubtEnd(e.config.Verifier.Network(), now))
+		e.provider.SetHeaderFilter(protocol.PartitionID(partition), *filter)
+	}
+	e.provider.StartRetentionNotices(e.coldStart)
+}
+
+// addTip sets the fields of report, which is for the sibling of partition, that belong to the cut check.
+func (e *tipExchange) addTip(report *siblingReport, partition protocol.PartitionID) {
+	if report.tip = e.buildOwnTip(); report.tip == nil {
+		return
+	}
+	if report.tip.IsFinal && report.tip.Height > recovery.LaunchBatchCount {
+		e.coldStart = e.startTime
+		e.provider.StartRetentionNotices(e.coldStart)
+	}
+	report.coldStart = e.coldStart
+	if sibling := e.siblings[partition].tip; sibling != nil && sibling.IsFinal && !e.mayUseLostBatch(partition, report.tip.Height) {
+		report.confirmedHash = sibling.HeaderHash
 	}
 }
 
@@ -66,14 +92,19 @@ func (e *tipExchange) storeTip(report *siblingReport) {
 		return
 	}
 	// Every lost batch is older than the cold start, and so than each batch after it.
-	skew, now := e.config.Verifier.Network().MaxClockSkew, protocol.NewTimestamp(e.config.Loop.Now())
-	if tip.IsFinal {
-		sibling.notBefore = max(sibling.notBefore, now.Add(-skew), report.startTime)
-	} else {
-		sibling.notBefore = max(sibling.notBefore, min(now, tip.Timestamp).Add(-skew))
+	network, filter := e.config.Verifier.Network(), &sibling.filter
+	tipTime := protocol.NewTimestamp(e.config.Loop.Now())
+	if !tip.IsFinal {
+		tipTime = min(tipTime, tip.Timestamp)
 	}
-	sibling.tip, sibling.headerHash = tip, tip.HeaderHash
-	e.rejectOldHeaders()
+	filter.NotBefore = max(filter.NotBefore, tipTime.Add(-network.MaxClockSkew))
+	if report.coldStart != 0 && report.coldStart != filter.ColdStart {
+		filter.NotBefore = max(filter.NotBefore, report.coldStart)
+		filter.DoubtEnd = max(filter.DoubtEnd, recovery.ComputeDoubtEnd(network, report.coldStart))
+		filter.ColdStart = report.coldStart
+	}
+	sibling.tip, filter.TipHash = tip, tip.HeaderHash
+	e.updateProvider()
 }
 
 // buildOwnTip returns nil if the partition may continue from a batch that the replica has not applied.
@@ -99,26 +130,25 @@ func (e *tipExchange) buildOwnTip() *recovery.Tip {
 	return tip
 }
 
-// findConfirmedHash returns siblingReport.confirmedHash for the sibling of partition. own is the tip of that report.
-func (e *tipExchange) findConfirmedHash(partition protocol.PartitionID, own *recovery.Tip) protocol.Hash {
-	sibling := &e.siblings[partition]
-	if own == nil || sibling.tip == nil || !sibling.tip.IsFinal {
-		return protocol.Hash{}
+// mayUseLostBatch reports whether the replica's votes, also those of earlier processes, can still
+// certify a successor of the batch at ownHeight that goes beyond the tip of the sibling of source.
+func (e *tipExchange) mayUseLostBatch(source protocol.PartitionID, ownHeight protocol.BatchHeight) bool {
+	var bodies [][]byte
+	// A statement that names the tip excludes its earlier successors.
+	successor := protocol.KnownBatch{Partition: e.config.Partition, Height: e.initialHeight + 1}
+	if ownHeight <= e.initialHeight && !e.config.Verifier.IsBatchExcluded(successor) {
+		bodies = slices.Collect(maps.Values(e.config.Recovered.Bodies))
 	}
-	// The replica's votes may still certify a batch that it has accepted before it rejected the old headers.
-	var lockedHash protocol.Hash
-	if lock, _ := e.machine.FindLockedBatch(); lock != nil {
-		if lockedHash = lock.Header.ComputeHash(); e.candidates.byHash[lockedHash] == nil {
-			return protocol.Hash{}
-		}
+	if lock, body := e.machine.FindLockedBatch(); lock != nil {
+		bodies = append(bodies, body)
 	}
 	for hash, executed := range e.candidates.byHash {
-		isAbandonedProposal := executed.selection != nil && hash != lockedHash && !e.machine.IsRoundProposal(hash)
-		if !isAbandonedProposal && e.provider.MayExceedTip(executed.execution.Body(), partition, sibling.tip) {
-			return protocol.Hash{}
+		// Only the leader collects the votes for its proposal, and not after its round.
+		if executed.selection == nil || e.machine.IsRoundProposal(hash) {
+			bodies = append(bodies, executed.execution.Body().Encoded())
 		}
 	}
-	return sibling.headerHash
+	return slices.ContainsFunc(bodies, func(body []byte) bool { return e.provider.MayExceedTip(body, source, e.siblings[source].tip) })
 }
 
 // findFinalHeight returns the height of the replica's tip if that is final.

@@ -28,8 +28,8 @@ type siblingReport struct {
 	// confirmedHash is zero, or that of the recipient's final tip. The sender has then rejected
 	// the other headers of that partition, and tip shows every use that it has made of them.
 	confirmedHash protocol.Hash
-	// startTime accompanies tip. It is when the sender started, and so later than any batch that a rollback of it has lost.
-	startTime protocol.Timestamp
+	// coldStart accompanies tip, and is the sender's recovery.HeaderFilter.ColdStart.
+	coldStart protocol.Timestamp
 }
 
 // AppendTo encodes recovery.StatePassed as recovery.StateSettled and a final flag.
@@ -38,7 +38,7 @@ func (m *siblingReport) AppendTo(buffer []byte) []byte {
 	buffer = codec.AppendBool(codec.AppendBool(codec.AppendList(buffer, m.statements), m.areStatementsApplied), m.expectsReply)
 	buffer = codec.AppendBool(codec.AppendOptional(buffer, m.unhostedRecord), m.state == recovery.StatePassed)
 	if m.tip != nil {
-		buffer = codec.AppendInt64(append(m.tip.AppendTo(buffer), m.confirmedHash[:]...), m.startTime)
+		buffer = codec.AppendInt64(append(m.tip.AppendTo(buffer), m.confirmedHash[:]...), m.coldStart)
 	}
 	return buffer
 }
@@ -56,7 +56,7 @@ func (m *siblingReport) Decode(reader *codec.Reader) {
 		m.tip = &recovery.Tip{}
 		m.tip.Decode(reader)
 		reader.ReadFixed(m.confirmedHash[:])
-		m.startTime = protocol.Timestamp(reader.ReadInt64())
+		m.coldStart = protocol.Timestamp(reader.ReadInt64())
 	}
 }
 
@@ -98,8 +98,7 @@ func (s *siblingSet) sendReport(partition protocol.PartitionID, expectsReply boo
 		report.statements = append(report.statements, *statement)
 	}
 	report.areStatementsApplied = s.statements.savedCount == len(report.statements) && !s.statements.hasDiscardedState()
-	report.tip, report.startTime = s.tips.buildOwnTip(), protocol.NewTimestamp(s.startTime)
-	report.confirmedHash = s.tips.findConfirmedHash(partition, report.tip)
+	s.tips.addTip(report, partition)
 	if record, isKept := config.UnhostedRecords[partition]; isKept {
 		report.unhostedRecord = &record
 	}

@@ -9,12 +9,19 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/corvane-pay/cairn/internal/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 )
 
 const lateSource, lateDestination protocol.PartitionID = 0, 1
+
+// sourceClockLead is just within the skew bound.
+const sourceClockLead = 900 * time.Millisecond
+
+// wireSiblingReport is the first byte of that message on peer.LaneReplica.
+const wireSiblingReport = 11
 
 // stallStage is how far the next batch of lateDestination gets.
 type stallStage int
@@ -34,13 +41,18 @@ type lateProof struct {
 	sourceClockLead time.Duration
 	// hasArchive adds an archive that receives none of the lost batches.
 	hasArchive bool
+	// restartsDestination gives lateDestination a power loss at the instant of the rollback.
+	restartsDestination bool
+	// countUninformed, if not nil, returns the number of members that never learn of the cold start, and so keep their lost proofs.
+	countUninformed func(*protocol.EpochRecord) int
 }
 
 // lateProofRun is a simulation just after the restart of lateSource.
 type lateProofRun struct {
 	*simulation
-	isStalled       [2]bool
-	keptAnswerCount int
+	isStalled        [2]bool
+	blocksDeliveries bool
+	keptAnswerCount  int
 	// kept names the last batch of each partition that the rollback has left.
 	kept []protocol.KnownBatch
 	// voters holds the senders of the blocked votes for each batch, and undecided the latest batch with a quorum of those.
@@ -69,6 +81,20 @@ func (s *lateProofRun) isBlocked(message envelope, stage stallStage) bool {
 	return true
 }
 
+// hideColdStart reports whether it has replaced message, which is a report with a cold start for one of the first memberCount members.
+func (s *lateProofRun) hideColdStart(message envelope, memberCount int) bool {
+	const timestampBytes = 6
+	member, isMember := s.getLatestEpoch().FindMember(message.to.Key)
+	// Any other report ends with a boolean or a zero.
+	if !isMember || int(member) >= memberCount || message.lane != peer.LaneReplica ||
+		message.payload[0] != wireSiblingReport || message.payload[len(message.payload)-1] <= 1 {
+		return false
+	}
+	message.payload = slices.Concat(message.payload[:len(message.payload)-timestampBytes], []byte{0})
+	s.transmitMessage(message)
+	return true
+}
+
 func (p lateProof) startRun(seed uint64) (*lateProofRun, error) {
 	drawn := drawScenario(seed, protocol.Version4)
 	drawn.partitionCount, drawn.hasArchive, drawn.splitsValidators = 2, p.hasArchive, true
@@ -82,6 +108,12 @@ func (p lateProof) startRun(seed uint64) (*lateProofRun, error) {
 
 	stage, isArchiveCut := stallProposals, false
 	s.interceptSend = func(message envelope) bool {
+		if p.countUninformed != nil && s.hideColdStart(message, p.countUninformed(s.getLatestEpoch())) {
+			return true
+		}
+		if s.blocksDeliveries && message.partition == lateDestination && message.lane == peer.LaneDelivery && message.payload[0] == wireStreamDelivery {
+			return true
+		}
 		return isArchiveCut && message.to.Archive || s.isStalled[message.partition] && s.isBlocked(message, stage)
 	}
 	s.runFor(time.Second)
@@ -106,6 +138,8 @@ func (p lateProof) startRun(seed uint64) (*lateProofRun, error) {
 		if image, isRolledBack := images[n]; isRolledBack {
 			s.crashNode(n)
 			n.disk, n.progress = image.disk, image.progress
+		} else if p.restartsDestination {
+			s.crashNode(n)
 		}
 	}
 	// Only the checker has this statement. It makes the audit forget the lost batches.
@@ -113,6 +147,9 @@ func (p lateProof) startRun(seed uint64) (*lateProofRun, error) {
 		Batches: s.kept, NotBefore: protocol.NewTimestamp(s.scheduler.Now()),
 	}, s.keptAnswerCount)
 	s.hasLostBatches = true
+	if p.sourceClockLead > 0 {
+		s.checker.statement.NotBefore = 0 // The new batches are earlier than the lost ones.
+	}
 	isArchiveCut = false
 	s.runFor(s.scenario.maxNetworkDelay + p.downtime)
 	s.healNetwork()
@@ -179,6 +216,8 @@ func TestProofOfALostBatchIsNotUsedAfterTheCutCheck(t *testing.T) {
 	for name, chosen := range map[string]lateProof{
 		"received":                         {stage: stallProposals, downtime: 2 * time.Second},
 		"received just before the restart": {stage: stallProposals},
+		"dated after the restart":          {stage: stallProposals, sourceClockLead: sourceClockLead},
+		"prepared before a power loss":     {stage: stallPrepareVotes, downtime: 2 * time.Second, restartsDestination: true},
 		"prepared":                         {stage: stallPrepareVotes, downtime: 2 * time.Second},
 		"locked":                           {stage: stallCommitVotes, downtime: 2 * time.Second},
 	} {
@@ -202,14 +241,28 @@ func TestProofOfALostBatchIsNotUsedAfterTheCutCheck(t *testing.T) {
 	}
 }
 
-// A clock that was ahead by more than the downtime makes a lost header look new. See journal/cut-check.md.
+func TestFaultyLeadersCannotUseALostBatchThatIsDatedAfterTheRestart(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/3, 1); seed++ {
+		s, err := lateProof{sourceClockLead: sourceClockLead, countUninformed: (*protocol.EpochRecord).FaultLimit}.startRun(seed)
+		require.NoError(t, err)
+		s.blocksDeliveries = true // A new message would replace the lost ones.
+		s.waitUntil("batch of the source", s.hasSourceContinued)
+		s.isStalled[lateDestination] = false
+		s.runFor(20 * time.Second)
+		s.blocksDeliveries = false
+		s.requireRecovery()
+		require.NoError(t, s.checker.violation, "seed %d", seed)
+	}
+}
+
+// No member rejects the lost headers here, so only the mismatch is left. See journal/cut-check.md.
 func TestLostBatchThatPassesTheCutCheckCannotChangeTheSupply(t *testing.T) {
 	t.Parallel()
-	resumeCount := 0
+	resumeCount, countMembers := 0, func(committee *protocol.EpochRecord) int { return len(committee.Members) }
 	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/3, 1); seed++ {
-		s, err := lateProof{stage: stallProposals, sourceClockLead: 900 * time.Millisecond, hasArchive: true}.startRun(seed)
+		s, err := lateProof{sourceClockLead: sourceClockLead, hasArchive: true, countUninformed: countMembers}.startRun(seed)
 		require.NoError(t, err)
-		s.checker.statement.NotBefore = 0 // The new batches are earlier than the lost ones.
 		s.checker.allowsReplacedAcks = true
 		s.isStalled[lateDestination] = false
 		s.runFor(10 * time.Second)
@@ -229,4 +282,26 @@ func TestLostBatchThatPassesTheCutCheckCannotChangeTheSupply(t *testing.T) {
 	}
 	t.Logf("%d resumes", resumeCount)
 	require.Positive(t, resumeCount, "no seed has used a lost batch")
+}
+
+// Every header of the first minute is in doubt here, so a credit needs the retention notices.
+func TestColdStartDelaysNoDelivery(t *testing.T) {
+	t.Parallel()
+	const bound = 5 * time.Second
+	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/3, 1); seed++ {
+		s := launchVersion4(t, seed, func(chosen *scenario) {
+			parameters := newParameters(chosen.partitionCount)
+			parameters.MaxClockSkew, parameters.OperationTTL, parameters.OutcomeRetention = 30*time.Second, 2*time.Minute, 3*time.Minute
+			chosen.parameters, chosen.splitsValidators = &parameters, seed%2 == 0
+		})
+		s.runFor(2 * time.Second)
+		s.injectPowerLoss(nil)
+		s.healNetwork()
+		s.waitUntil("restart", s.areNodesReady)
+		start := s.getElapsed()
+		s.requirePayments()
+		s.waitForEmptyOutboxes()
+		require.Less(t, s.getElapsed()-start, bound, "seed %d", seed)
+		require.NoError(t, s.checker.violation, "seed %d", seed)
+	}
 }

@@ -54,6 +54,12 @@ func (f *Fetcher) AnnounceHeader(header *protocol.Header) {
 	f.sendToRegistry(kindCertifiedNotice, []protocol.Hash{header.ComputeHash()})
 }
 
+// AnnounceHash makes this validator's Registry treat hash like that of a certified header.
+func (f *Fetcher) AnnounceHash(hash protocol.Hash) {
+	f.config.Verifier.MarkCertified(hash)
+	f.sendToRegistry(kindCertifiedNotice, []protocol.Hash{hash})
+}
+
 // SetProposal makes f answer each peer once with the results of findOmitted, which is nil for an unknown header.
 func (f *Fetcher) SetProposal(findOmitted func(headerHash protocol.Hash) *protocol.Certificate) {
 	f.findOmitted, f.answeredPeers = findOmitted, nil
@@ -79,7 +85,7 @@ func (f *Fetcher) FetchCertificates(leader protocol.PublicKey, headerHashes []pr
 		f.completeFetches()
 		if index := slices.Index(f.fetches, fetch); index >= 0 {
 			f.fetches = slices.Delete(f.fetches, index, index+1)
-			done(fmt.Errorf("the votes of a source batch did not arrive within %s; the leader may be unreachable", f.config.Timeout))
+			done(fmt.Errorf("the votes or the retention notice of a source batch did not arrive within %s", f.config.Timeout))
 		}
 	})
 }
@@ -155,11 +161,16 @@ func (f *Fetcher) handleCertificateRequest(from protocol.PublicKey, headerHashes
 	}
 	var certificates certificateList
 	for index, hash := range headerHashes {
-		certificate := f.findOmitted(hash)
-		if certificate == nil || slices.Contains(headerHashes[:index], hash) {
+		if slices.Contains(headerHashes[:index], hash) {
 			return
 		}
-		certificates = append(certificates, *certificate)
+		// A hash for AnnounceHash has no certificate.
+		if certificate := f.findOmitted(hash); certificate != nil {
+			certificates = append(certificates, *certificate)
+		}
+	}
+	if len(certificates) == 0 {
+		return
 	}
 	f.answeredPeers = append(f.answeredPeers, from)
 	f.sendMessage(from, f.config.Partition, kindCertificates, &certificates)

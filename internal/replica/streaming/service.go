@@ -67,6 +67,8 @@ type Service struct {
 	hasParkedWork bool
 	// mismatch is the latest one that a delivery or RecordMismatch has shown, or nil.
 	mismatch *stream.MismatchError
+	// coldStart is the argument of StartRetentionNotices, or 0.
+	coldStart protocol.Timestamp
 }
 
 var _ engine.StreamProvider = (*Service)(nil)
@@ -118,6 +120,7 @@ func (s *Service) runTick() {
 // HandleBatch implements engine.StreamProvider.
 func (s *Service) HandleBatch(batch *engine.Batch) {
 	s.node.tip = batch.Certificate
+	s.sendRetentionNotice(&batch.Certificate.Header)
 	s.provider.answerWaitingRequests()
 	s.subscriber.renewRequests()
 	body := &batch.Body.(version4Body).UnwrapVersion4().Body

@@ -161,7 +161,7 @@ func (s *subscriber) handleDelivery(from protocol.PublicKey, delivery *stream.De
 	switch {
 	case from == s.Self:
 		s.Verifier.MarkVerified(&delivery.Certificate)
-	case current.substitute != nil && from == current.substitute.key:
+	case current.substitute != nil && from == current.substitute.key && !s.receiver.IsInDoubt(header):
 		answerTick = &current.substitute.answerTick
 	default:
 		return nil

@@ -40,23 +40,38 @@ func convertPrefix(prefix v4.Prefix) recovery.Prefix {
 	return recovery.Prefix{Length: prefix.Length, Accumulator: prefix.Root}
 }
 
-// RejectOldHeaders implements engine.TipProvider.
-func (s *Service) RejectOldHeaders(source protocol.PartitionID, before protocol.Timestamp, tipHash protocol.Hash) {
-	s.node.receiver.RejectOldHeaders(source, before, tipHash)
+// SetHeaderFilter implements engine.TipProvider.
+func (s *Service) SetHeaderFilter(source protocol.PartitionID, filter recovery.HeaderFilter) {
+	s.node.receiver.SetHeaderFilter(source, filter)
+}
+
+// StartRetentionNotices implements engine.TipProvider.
+func (s *Service) StartRetentionNotices(coldStart protocol.Timestamp) { s.coldStart = coldStart }
+
+func (s *Service) sendRetentionNotice(header *protocol.Header) {
+	if s.coldStart != 0 && header.Timestamp < recovery.ComputeDoubtEnd(s.node.Verifier.Network(), s.coldStart) {
+		s.AnnounceHash(recovery.ComputeRetentionNotice(header.ComputeHash(), s.coldStart))
+	}
 }
 
 // MayExceedTip implements engine.TipProvider.
-func (s *Service) MayExceedTip(body engine.Body, source protocol.PartitionID, tip *recovery.Tip) bool {
-	wrapped, isVersion4 := body.(version4Body)
-	if !isVersion4 || int(s.node.Partition) >= len(tip.Outgoing) || body.FindEpochChange() != nil {
+func (s *Service) MayExceedTip(encodedBody []byte, source protocol.PartitionID, tip *recovery.Tip) bool {
+	var batch v4.Batch
+	if batch.Decode(&s.node.Verifier.Network().Parameters, s.node.Partition, encodedBody) != nil || int(s.node.Partition) >= len(tip.Outgoing) {
 		return true
 	}
-	for operation := range body.IterateOperations {
-		if operation.Change != nil {
+	isBeyondTip := func(cited protocol.Certificate) bool {
+		return cited.Header.Partition == source && cited.Header.Height > tip.Height
+	}
+	for index := range batch.Blocks {
+		if slices.ContainsFunc(batch.Blocks[index].Operations, func(executed v4.Executed) bool {
+			return executed.Operation.Change != nil && slices.ContainsFunc(executed.Operation.Change.Readiness, isBeyondTip)
+		}) {
 			return true
 		}
 	}
-	batch, sentLength := wrapped.UnwrapVersion4(), tip.Outgoing[s.node.Partition].Sent.Length
-	return slices.ContainsFunc(batch.Acks, func(ack v4.Ack) bool { return ack.Partition == source && ack.Height > tip.Height }) ||
+	sentLength := tip.Outgoing[s.node.Partition].Sent.Length
+	return batch.EpochChange != nil && isBeyondTip(*batch.EpochChange.Certificate) ||
+		slices.ContainsFunc(batch.Acks, func(ack v4.Ack) bool { return ack.Partition == source && ack.Height > tip.Height }) ||
 		slices.ContainsFunc(batch.Incoming, func(incoming v4.Range) bool { return incoming.Partition == source && incoming.End() > sentLength })
 }

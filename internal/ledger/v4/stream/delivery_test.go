@@ -12,6 +12,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
+	"github.com/corvane-pay/cairn/internal/recovery"
 )
 
 // Deliveries are late, repeated and reordered, ranges are cut, leaders change and nodes restart.
@@ -388,6 +389,31 @@ func TestHeadersFromTheFutureDoNotStarveAReceiver(t *testing.T) {
 	require.Positive(t, selectedCount)
 }
 
+func TestHeaderInDoubtNeedsARetentionNoticeOfTheLatestColdStart(t *testing.T) {
+	n := newNetwork(t, 2)
+	source, destination := n.nodes[0], n.nodes[1]
+	source.pay(destination, 5)
+	require.NoError(t, destination.receive(source))
+	selection := destination.selectInputs(100)
+	evidence, headerHash := selection.EncodeEvidence(1), source.tip.Header.ComputeHash()
+	listMissing := func(filter recovery.HeaderFilter) []protocol.Hash {
+		destination.receiver.SetHeaderFilter(0, filter)
+		missing, err := destination.vote(selection, evidence)
+		require.NoError(t, err)
+		return missing
+	}
+	first, second := recovery.HeaderFilter{DoubtEnd: n.now + 1, ColdStart: 1}, recovery.HeaderFilter{DoubtEnd: n.now + 1, ColdStart: 2}
+
+	require.Equal(t, []protocol.Hash{recovery.ComputeRetentionNotice(headerHash, 1)}, listMissing(first))
+	require.Zero(t, destination.selectInputs(100).CountItems())
+	destination.verifier.MarkCertified(recovery.ComputeRetentionNotice(headerHash, 1))
+	require.Empty(t, listMissing(first))
+	require.Equal(t, []protocol.Hash{recovery.ComputeRetentionNotice(headerHash, 2)}, listMissing(second))
+	second.TipHash = headerHash
+	require.Empty(t, listMissing(second))
+	require.Empty(t, listMissing(recovery.HeaderFilter{DoubtEnd: source.tip.Header.Timestamp, ColdStart: 2}))
+}
+
 func TestNoLeaderCanUseAHeaderThatItsColdSourceHasLost(t *testing.T) {
 	n := newNetwork(t, 2)
 	lost, destination := n.nodes[0], n.nodes[1]
@@ -400,7 +426,7 @@ func TestNoLeaderCanUseAHeaderThatItsColdSourceHasLost(t *testing.T) {
 	_, err := destination.vote(withheld, evidence)
 	require.NoError(t, err)
 
-	destination.receiver.RejectOldHeaders(0, n.now+1, source.tip.Header.ComputeHash())
+	destination.receiver.SetHeaderFilter(0, recovery.HeaderFilter{NotBefore: n.now + 1, TipHash: source.tip.Header.ComputeHash()})
 
 	_, err = destination.vote(withheld, evidence)
 	require.ErrorContains(t, err, "may have lost it")

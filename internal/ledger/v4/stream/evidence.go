@@ -6,6 +6,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
+	"github.com/corvane-pay/cairn/internal/recovery"
 )
 
 // sourceEvidence proves the range and the ack that a batch has of one partition. Evidence is the list
@@ -28,7 +29,8 @@ func (e *sourceEvidence) Decode(reader *codec.Reader) {
 
 // VerifyEvidence checks that evidence proves every range and ack of u, which executes the proposal with header on
 // the certified parent. missing lists the hashes of the source headers that have no votes and are not known to be
-// certified: the proof holds only once they are. The error is a *MismatchError, or wraps ErrInvalidProof.
+// certified, and the absent retention notices: the proof holds only once the node has those.
+// The error is a *MismatchError, or wraps ErrInvalidProof.
 func (u *Update) VerifyEvidence(verifier *protocol.Verifier, parent, header *protocol.Header, evidence []byte) (missing []protocol.Hash, err error) {
 	u.checkCurrent()
 	reader := codec.NewReader(evidence)
@@ -54,7 +56,7 @@ func (u *Update) VerifyEvidence(verifier *protocol.Verifier, parent, header *pro
 	return missing, nil
 }
 
-// verifySource appends the hash of the source's header to missing if that is not known to be certified.
+// verifySource appends the hash of the source's header to missing if that is not known to be certified, and likewise its retention notice.
 func (u *Update) verifySource(
 	missing []protocol.Hash, verifier *protocol.Verifier, parent, header *protocol.Header, source *sourceEvidence,
 ) ([]protocol.Hash, error) {
@@ -72,15 +74,21 @@ func (u *Update) verifySource(
 		}
 		isCertified = true
 	}
-	if mismatch := u.set.findMismatch(&source.StateProof, parent); mismatch != nil {
-		if isCertified {
-			return nil, mismatch
-		}
-		// The leader may have made the header up, so the error must not wrap mismatch.
-		return nil, source.newError("%s", mismatch.Error())
-	}
+	missingCount := len(missing)
 	if !isCertified {
 		missing = append(missing, hash)
+	}
+	if filter := &u.set.peers[source.Certificate.Header.Partition].filter; filter.IsInDoubt(&source.Certificate.Header) {
+		if notice := recovery.ComputeRetentionNotice(hash, filter.ColdStart); !verifier.IsCertified(notice) {
+			missing = append(missing, notice)
+		}
+	}
+	if mismatch := u.set.findMismatch(&source.StateProof, parent); mismatch != nil {
+		if len(missing) == missingCount {
+			return nil, mismatch
+		}
+		// The leader may have made the header up, or kept a lost one, so the error must not wrap mismatch.
+		return nil, source.newError("%s", mismatch.Error())
 	}
 	return missing, u.checkInputs(source)
 }

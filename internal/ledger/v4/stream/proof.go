@@ -46,8 +46,8 @@ func (p *StateProof) verifyPath(set *Set) error {
 	if err := p.Path.Verify(header.MessagesRoot, v4.ComputeStreamLeaves([]v4.StreamState{p.State})); err != nil {
 		return p.newError("%w", err)
 	}
-	if source := &set.peers[header.Partition]; source.isOld(header) {
-		return p.newError("it precedes %s, so its partition may have lost it", source.notBefore.Time())
+	if filter := &set.peers[header.Partition].filter; filter.IsRejected(header) {
+		return p.newError("it precedes %s, so its partition may have lost it", filter.NotBefore.Time())
 	}
 	return nil
 }

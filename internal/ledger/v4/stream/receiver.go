@@ -4,6 +4,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/accumulator"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
+	"github.com/corvane-pay/cairn/internal/recovery"
 )
 
 // WindowBytes bounds the unconsumed messages that a Receiver holds of one source, apart from one more delivery.
@@ -63,17 +64,19 @@ func (r *Receiver) discardBuffer(source protocol.PartitionID) {
 	r.buffers[source].latest = nil
 }
 
-// RejectOldHeaders implements that method of engine.TipProvider, for r and for the evidence of every Update of its Set.
-func (r *Receiver) RejectOldHeaders(source protocol.PartitionID, before protocol.Timestamp, tipHash protocol.Hash) {
-	target := &r.set.peers[source]
-	target.notBefore, target.tipHash = before, tipHash
-	if latest := r.buffers[source].latest; latest != nil && target.isOld(&latest.Certificate.Header) {
+// SetHeaderFilter implements that method of engine.TipProvider, for r and for the evidence of every Update of its Set.
+func (r *Receiver) SetHeaderFilter(source protocol.PartitionID, filter recovery.HeaderFilter) {
+	target, latest := &r.set.peers[source], r.buffers[source].latest
+	isNewStart := filter.ColdStart != target.filter.ColdStart
+	target.filter = filter
+	if latest != nil && (isNewStart || filter.IsRejected(&latest.Certificate.Header)) {
 		r.discardBuffer(source)
 	}
 }
 
-func (p *peer) isOld(header *protocol.Header) bool {
-	return header.Timestamp < p.notBefore && header.ComputeHash() != p.tipHash
+// IsInDoubt reports whether header needs a retention notice. Its partition must be valid.
+func (r *Receiver) IsInDoubt(header *protocol.Header) bool {
+	return r.set.peers[header.Partition].filter.IsInDoubt(header)
 }
 
 func (b *buffer) reset(consumed *accumulator.Frontier) {

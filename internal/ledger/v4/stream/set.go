@@ -8,6 +8,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol/accumulator"
 	"github.com/corvane-pay/cairn/internal/protocol/merkle"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
+	"github.com/corvane-pay/cairn/internal/recovery"
 )
 
 // RefundLayout is the layout of v4.PartitionState.Refunds. A key is the destination partition in 2 big-endian
@@ -45,9 +46,8 @@ type peer struct {
 	// sent has the window from Acked to Sent. If gap is not nil, the window starts at the end of that.
 	sent accumulator.Tree
 	gap  *gap
-	// A header of the peer with a timestamp below notBefore proves nothing, unless it has tipHash. Neither is certified.
-	notBefore protocol.Timestamp
-	tipHash   protocol.Hash
+	// filter is not certified.
+	filter recovery.HeaderFilter
 }
 
 // NewSet returns the empty streams of partition at genesis. It retains parameters.
