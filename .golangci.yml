@@ -231,6 +231,7 @@ linters:
           files: ["**/internal/{ops/governance,ops/maintenance,ops/netclient,ops/netstatus,ops/web}/*.go", "!$test"]
           list-mode: lax
           allow:
+            - github.com/corvane-pay/cairn/internal/ledger/v4/partition$
             - github.com/corvane-pay/cairn/internal/protocol
             - github.com/corvane-pay/cairn/internal/recovery$
             - github.com/corvane-pay/cairn/internal/ops/health$

@@ -2492,7 +2492,30 @@ components:
           title: data_directory_time_ms
           format: int64
           description: When the node's data directory was created, or 0 if that is not known.
+        savepointRecords:
+          type: object
+          title: savepoint_records
+          additionalProperties:
+            type: string
+            title: value
+            format: byte
+          description: The record of each of the node's savepoints of protocol version 4, by batch height. It has the streams after that batch.
       title: GetRecoveryLogResponse
+      additionalProperties: false
+    cairn.v1.GetRecoveryLogResponse.SavepointRecordsEntry:
+      type: object
+      properties:
+        key:
+          type:
+            - integer
+            - string
+          title: key
+          format: int64
+        value:
+          type: string
+          title: value
+          format: byte
+      title: SavepointRecordsEntry
       additionalProperties: false
     cairn.v1.GetStatusRequest:
       type: object

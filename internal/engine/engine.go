@@ -34,6 +34,8 @@ type ConvertingEngine interface {
 	// ConvertSavepoint does the long part of Open for a complete savepoint with Header.Converts. It blocks, and may
 	// run outside the loop while ledger, which has saved it, serves reads. The error may wrap ErrCorruptSavepoint.
 	ConvertSavepoint(ledger ConvertibleExecutor) (OpenFunc, error)
+	// ListSavepointRecords returns the record of each savepoint of version 4, by height. It does not block, and is safe for concurrent use.
+	ListSavepointRecords() map[uint64][]byte
 }
 
 // OpenFunc is Engine.Open.

@@ -200,6 +200,7 @@ func (n *node) describeRecoveryLog(ctx context.Context, partition protocol.Parti
 	response, hosted := &cairnv1.GetRecoveryLogResponse{}, n.replicas.Load().partitions[partition].replica
 	response.LockedBatchHeight = uint64(hosted.Status().Consensus.LockedHeight)
 	response.DataDirectoryTimeMs = int64(n.directoryTime)
+	response.SavepointRecords = hosted.ListSavepointRecords()
 	if response.LockedBatchHeight != 0 {
 		locked, err := hosted.ReadLockedBatch(ctx)
 		if err != nil {

@@ -14,7 +14,8 @@ var ErrBatchPruned = errors.New("no source holds the batch")
 
 // CutSource is what remains of one partition after a disaster.
 type CutSource struct {
-	LastHeight BatchHeight
+	// The cut is not below MinHeight. The caller must check that the batches up to there use no lost one.
+	MinHeight, LastHeight BatchHeight
 	// IsRunning reports that the partition can discard no batch. It has lost none either, unless MayBeRolledBack.
 	IsRunning, MayBeRolledBack bool
 	// MayHaveContinued reports that the partition can have certified batches since a rollback, for up to one operation TTL.
@@ -23,7 +24,8 @@ type CutSource struct {
 	ReadBatch func(BatchHeight) (*CertifiedBatch, error)
 }
 
-func (s *CutSource) mayHaveLostBatches() bool { return !s.IsRunning || s.MayBeRolledBack }
+// MayHaveLostBatches reports whether other partitions can have used a batch that s lacks.
+func (s *CutSource) MayHaveLostBatches() bool { return !s.IsRunning || s.MayBeRolledBack }
 
 // Cut is one end for each partition, such that acknowledged <= received <= sent on every channel.
 type Cut struct {
@@ -139,7 +141,7 @@ func (s *cutSearch) locateTails() error {
 		if p.MayHaveContinued {
 			p.lastTimestamp = p.lastTimestamp.Add(-s.network.OperationTTL)
 		}
-		if p.mayHaveLostBatches() {
+		if p.MayHaveLostBatches() {
 			bound.timestamp = min(bound.timestamp, p.lastTimestamp)
 		}
 	}
@@ -163,7 +165,7 @@ func (s *cutSearch) extendTail(partition int, bound *tailBound) error {
 			return err
 		}
 		header := &batch.Certificate.Header
-		if header.Timestamp < bound.timestamp && header.NextEpoch() <= bound.epoch && !hasCommitteeChange(batch.Body) {
+		if header.Height <= p.MinHeight || header.Timestamp < bound.timestamp && header.NextEpoch() <= bound.epoch && !hasCommitteeChange(batch.Body) {
 			epochBeforeTail = header.NextEpoch()
 			break
 		}
@@ -172,7 +174,7 @@ func (s *cutSearch) extendTail(partition int, bound *tailBound) error {
 			bound.timestamp = min(bound.timestamp, change.Certificate.Header.Timestamp)
 		}
 	}
-	if p.mayHaveLostBatches() {
+	if p.MayHaveLostBatches() {
 		bound.epoch = min(bound.epoch, epochBeforeTail)
 	}
 	return nil
@@ -247,7 +249,7 @@ func (s *cutSearch) addTailBatch(batch KnownBatch, body *Body) {
 // isChannelAffected reports whether the channel of message connects two partitions, of which at least one can lose batches.
 func (s *cutSearch) isChannelAffected(message Ack) bool {
 	sender, recipient := s.network.PartitionOf(message.Sender), s.network.PartitionOf(message.Recipient)
-	return sender != recipient && (s.partitions[sender].mayHaveLostBatches() || s.partitions[recipient].mayHaveLostBatches())
+	return sender != recipient && (s.partitions[sender].MayHaveLostBatches() || s.partitions[recipient].MayHaveLostBatches())
 }
 
 func (s *cutSearch) locateEvent(event channelEvent) PartitionID {
@@ -278,7 +280,7 @@ func (s *cutSearch) visitEvents(body *Body, visit func(channelEvent)) {
 func (s *cutSearch) requireHeight(batch KnownBatch, source PartitionID, height BatchHeight) {
 	p := &s.partitions[batch.Partition]
 	required := p.requiredHeights[batch.Height-p.tailStart]
-	if s.partitions[source].mayHaveLostBatches() {
+	if s.partitions[source].MayHaveLostBatches() {
 		required[source] = max(required[source], height)
 	}
 }
@@ -306,7 +308,7 @@ func (s *cutSearch) resolveEvent(event channelEvent, height BatchHeight) bool {
 func (s *cutSearch) searchBeforeTails() error {
 	ackCounts := make([]int, len(s.partitions))
 	for event, dependency := range s.unresolved {
-		if source := &s.partitions[s.locateEvent(event)]; !source.mayHaveLostBatches() || dependency.batch.Timestamp < source.lastTimestamp {
+		if source := &s.partitions[s.locateEvent(event)]; !source.MayHaveLostBatches() || dependency.batch.Timestamp < source.lastTimestamp {
 			delete(s.unresolved, event) // No lost batch is old enough to hold it.
 		} else if _, isSentInTail := s.unusedEvents[channelEvent{message: event.message}]; event.isReceipt && isSentInTail {
 			// The receipt is not older than the sending, so it is not before the tails.
@@ -422,7 +424,7 @@ func (s *cutSearch) describeCut(heights []BatchHeight) (*Cut, error) {
 			return nil, err
 		}
 		cut.Headers = append(cut.Headers, last.Certificate.Header)
-		if p.mayHaveLostBatches() {
+		if p.MayHaveLostBatches() {
 			cut.CompleteBefore = min(cut.CompleteBefore, next.Certificate.Header.Timestamp)
 		}
 	}

@@ -75,6 +75,9 @@ func (r *Replica) FindEarliestStateHeight() (height protocol.BatchHeight, hasSta
 	return savepoints[0].Header.Height, true
 }
 
+// ListSavepointRecords is that method of engine.ConvertingEngine.
+func (r *Replica) ListSavepointRecords() map[uint64][]byte { return r.engine.ListSavepointRecords() }
+
 // ReadLockedBatch returns the batch on which the replica holds a lock, with that lock as its certificate. It returns nil if there
 // is none, or if the replica lacks the body or has stopped one of its chains (P3). It is safe for concurrent use.
 func (r *Replica) ReadLockedBatch(ctx context.Context) (*engine.Batch, error) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/lab/localnet"
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
+	"github.com/corvane-pay/cairn/internal/ops/governance"
 	"github.com/corvane-pay/cairn/internal/ops/netclient"
 	"github.com/corvane-pay/cairn/internal/recovery"
 	"github.com/corvane-pay/cairn/internal/replica"
@@ -24,23 +25,27 @@ func launchForSilentRollback(t *testing.T, archiveCount int) *testNetwork {
 	})
 }
 
-// savePayerImages restarts the nodes of chain 1 and the first archive, to copy their files. restoreImages restarts them on those copies.
-func (n *testNetwork) savePayerImages() (restoreImages func()) {
+// savePayerImages restarts the nodes of chain 1 and the first archive, to copy their files. restoreImages restarts them on those copies,
+// or on the copies of the named directories alone.
+func (n *testNetwork) savePayerImages() (restoreImages func(names ...string)) {
 	payerNodes, _ := n.splitNodes(1)
 	rolledBack, images := slices.Concat(payerNodes, n.ListArchiveNodes(0)), n.t.TempDir()
-	copyFiles := func(copyDirectory func(nodePath, imagePath string)) {
+	copyFiles := func(names []string, copyDirectory func(nodePath, imagePath string)) {
 		require.NoError(n.t, n.Kill(n.NewContext(), rolledBack))
+		if len(names) == 0 {
+			names = []string{testnet.DataDirectory, "launched"}
+		}
 		for _, node := range rolledBack {
-			for _, name := range []string{testnet.DataDirectory, "launched"} {
+			for _, name := range names {
 				copyDirectory(node.GetPath(name), filepath.Join(images, filepath.Base(node.GetPath("")), name))
 			}
 		}
 		require.NoError(n.t, n.Start(n.NewContext(), rolledBack))
 	}
-	copyFiles(func(nodePath, imagePath string) { require.NoError(n.t, os.CopyFS(imagePath, os.DirFS(nodePath))) })
+	copyFiles(nil, func(nodePath, imagePath string) { require.NoError(n.t, os.CopyFS(imagePath, os.DirFS(nodePath))) })
 	n.WaitUntilReady(n.ListNodes())
-	return func() {
-		copyFiles(func(nodePath, imagePath string) {
+	return func(names ...string) {
+		copyFiles(names, func(nodePath, imagePath string) {
 			require.NoError(n.t, os.RemoveAll(nodePath))
 			require.NoError(n.t, os.CopyFS(nodePath, os.DirFS(imagePath)))
 		})
@@ -127,7 +132,38 @@ func (n *testNetwork) waitUntilResumedAlone(nodes []localnet.Node) {
 	}
 }
 
-// The batches between the archive's image and the validators' logs exist nowhere, so nothing shows which of them used the lost debit.
+// The recipient's partition has used no lost batch before its savepoint, as the streams there show.
+func TestSilentRollbackOfTheOnlyArchiveKeepsTheBatchesAfterAnIdleGap(t *testing.T) {
+	n := launchNetwork(t, func(spec *testnet.Spec) {
+		splitValidators(spec)
+		spec.Config.History.ArchiveQuorum = 1
+	})
+	_, recipientNodes := n.splitNodes(1)
+	n.payAcrossPartitions()
+	n.WaitUntilDrained(n.ListNodes())
+	restoreImages := n.savePayerImages()
+	n.waitUntilOwnPartitionPruned()
+	// The records show the loss, although no other partition has used a lost batch.
+	restoreImages(testnet.DataDirectory)
+
+	n.waitForFailure(recipientNodes, replica.ErrPartitionSuspended.Error())
+	lastHeight, partition := n.getLogs(recipientNodes[0])[0].LastBatchHeight, n.loadFiles(recipientNodes[0]).Partitions[0]
+	n.waitUntil(func() bool { return len(n.getLogs(n.ListArchiveNodes(0)[0])[partition].MissingRanges) > 0 })
+	path := n.proposeStatement("resume", "")
+	proposal, err := governance.ReadProposal(path)
+	require.NoError(t, err)
+	named, _ := proposal.BuildResumeStatement().FindBatch(partition)
+	require.GreaterOrEqual(t, uint64(named.Height), lastHeight)
+
+	n.submitStatement("resume", path, "", n.ListValidatorNodes(0)...)
+	for _, node := range n.ListValidatorNodes() {
+		n.waitUntil(func() bool { return n.hasRecoveryCause(node, recovery.CauseSettled) })
+	}
+	n.WaitUntilReady(n.ListValidatorNodes())
+	n.payAcrossPartitions()
+}
+
+// The batches between the archive's image and the validators' logs exist nowhere, and one of them has used the lost debit.
 func TestSilentRollbackOfTheOnlyArchiveResumesAtItsEnd(t *testing.T) {
 	n := launchNetwork(t, func(spec *testnet.Spec) {
 		splitValidators(spec)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"maps"
@@ -11,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
+	"github.com/corvane-pay/cairn/internal/replica"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
 )
 
@@ -226,4 +229,59 @@ func TestValidatorsOfSeveralNodesKeepEveryPromise(t *testing.T) {
 		_, err := newSimulation(seed, drawn, nil).runScenario()
 		require.NoError(t, err, "seed %d", seed)
 	}
+}
+
+// A faulty member claims to be a witness of whatever it has fetched, so each partition is settled at the archive's end.
+func TestFaultyWitnessOfAnArchivesUnevenEndsCannotChangeTheSupplyOfVersion4(t *testing.T) {
+	t.Parallel()
+	for seed, runCount := *firstSeed, uint64(0); runCount < max(*seedCount/6, 1); seed++ {
+		drawn := drawScenario(seed, protocol.Version4)
+		drawn.partitionCount, drawn.hasArchive, drawn.splitsValidators = 2, true, seed%2 == 0
+		s := newSimulation(seed, drawn, getTrace())
+		require.NoError(t, s.createNetwork())
+		s.waitUntil("launch", s.areNodesReady)
+		s.repeatUntilHealed(maxOperationGap, s.submitRandomOperation)
+		s.runFor(time.Second)
+		keptAnswerCount := len(s.checker.answers)
+		s.runFor(2 * time.Second)
+		s.injectDisaster(disaster{[2]damage{rollBackMachines, rollBackMachines}, [2]bool{true, false}, true})
+		if status := s.nodesByKey[s.archives[0]].process.getReplica(1).Status(); status.LastLogHeight < s.checker.tips[1] {
+			continue // The partition would halt at a certificate without its batch.
+		}
+		runCount++
+		interceptSend, witness := s.interceptSend, s.getLatestEpoch().Members[0].Key
+		s.interceptSend = func(message envelope) bool {
+			return interceptSend(message) || message.from.Key == witness && s.claimWitness(message)
+		}
+
+		s.waitForRestarts()
+
+		s.waitUntil("inconsistent cut", func() bool {
+			return slices.ContainsFunc(s.listReplicas(1), func(r *replica.Replica) bool { return r.Status().RecoveryCause.IsInconsistency() })
+		})
+		s.waitUntil("demand for a resume statement", s.needsGovernance)
+		s.interceptSend = nil
+		require.NoError(t, s.resumeAtLatestCut(keptAnswerCount), "seed %d", seed)
+		s.requireRecovery()
+		require.NoError(t, s.checker.violation, "seed %d", seed)
+	}
+}
+
+// claimWitness reports whether it has replaced message, which is a fence answer that repeats its certificate, by one that does not.
+func (s *simulation) claimWitness(message envelope) bool {
+	if message.getConsensusKind() != wireFenceAnswer {
+		return false
+	}
+	const flagCount = 3
+	reader := codec.NewReader(message.payload[wireHeaderBytes+len(consensus.Nonce{})+flagCount:])
+	reader.ReadUvarint() // latest epoch
+	var certificate protocol.Certificate
+	certificate.Decode(reader)
+	encoded := codec.Encode(&certificate)
+	if reader.Remaining() < len(encoded) || !bytes.HasSuffix(message.payload, encoded) {
+		return false
+	}
+	message.payload = message.payload[:len(message.payload)-len(encoded)]
+	s.transmitMessage(message)
+	return true
 }

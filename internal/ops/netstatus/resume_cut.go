@@ -99,7 +99,7 @@ func (s *ResumeSurvey) FindCut(ctx context.Context, lastBatches []protocol.Known
 	if err != nil {
 		return nil, err
 	}
-	cut, err := protocol.FindCut(s.network.Network(), sources)
+	cut, err := s.findCutAcrossGaps(sources)
 	if running, isRunning := errors.AsType[*protocol.RunningPartitionError](err); isRunning {
 		if last, isSuspended := s.findSuspendedBatch(running.Partition); isSuspended {
 			// If only the locked batch has a lost dependency, a higher lock can be on a batch without one.
@@ -113,8 +113,8 @@ func (s *ResumeSurvey) FindCut(ctx context.Context, lastBatches []protocol.Known
 			return s.FindCut(ctx, lastBatches, notBefore)
 		}
 		err = s.addWipeAdvice(running)
-	} else if unread, isUnread := errors.AsType[*protocol.CutReadError](err); isUnread && errors.Is(err, protocol.ErrBatchPruned) {
-		err = s.addGapAdvice(unread)
+	} else if gap, isGap := errors.AsType[*protocol.CutReadError](err); isGap && errors.Is(gap, protocol.ErrBatchPruned) {
+		err = fmt.Errorf("%w: %s", err, s.describeGapRemedy(gap))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("find a consistent end of all partitions: %w", err)
@@ -367,20 +367,19 @@ func (s *ResumeSurvey) addWipeAdvice(running *protocol.RunningPartitionError) er
 	return fmt.Errorf("%w: bring back a disk with that batch, or wipe every member of partition %d so that it is cut too", running, running.Partition)
 }
 
-// addGapAdvice explains a gap between an archive that was rolled back and the validators' logs. Nothing shows
-// whether its batches have used a lost one, so only the operator may give up the batches from there on.
-func (s *ResumeSurvey) addGapAdvice(unread *protocol.CutReadError) error {
+// describeGapRemedy is for a gap whose batches may have used a lost one. Only the operator may give up the batches from there on.
+func (s *ResumeSurvey) describeGapRemedy(gap *protocol.CutReadError) string {
 	var end protocol.BatchHeight
-	for _, log := range s.logs[unread.Partition] {
-		if last := protocol.BatchHeight(log.status.Log.GetLastBatchHeight()); log.node.Archive && last < unread.Height && log.canRebuildState(last) {
+	for _, log := range s.logs[gap.Partition] {
+		if last := protocol.BatchHeight(log.status.Log.GetLastBatchHeight()); log.node.Archive && last < gap.Height && log.canRebuildState(last) {
 			end = max(end, last)
 		}
 	}
 	if end == 0 {
-		return fmt.Errorf("%w: %s", unread, rollbackRemedy)
+		return rollbackRemedy
 	}
-	return fmt.Errorf("%w: bring back a disk with that batch, or wipe every member of partition %d, which gives up its batches after %d, the archives' last",
-		unread, unread.Partition, end)
+	return fmt.Sprintf("bring back a disk with that batch, or wipe every member of partition %d, which gives up its batches after %d, the archives' last",
+		gap.Partition, end)
 }
 
 // newBatchReader returns a protocol.CutSource.ReadBatch that tries each node whose log covers the batch.

@@ -102,8 +102,10 @@ type GetRecoveryLogResponse struct {
 	LockedBody []byte `protobuf:"bytes,9,opt,name=locked_body,json=lockedBody,proto3" json:"locked_body,omitempty"`
 	// When the node's data directory was created, or 0 if that is not known.
 	DataDirectoryTimeMs int64 `protobuf:"varint,10,opt,name=data_directory_time_ms,json=dataDirectoryTimeMs,proto3" json:"data_directory_time_ms,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The record of each of the node's savepoints of protocol version 4, by batch height. It has the streams after that batch.
+	SavepointRecords map[uint64][]byte `protobuf:"bytes,11,rep,name=savepoint_records,json=savepointRecords,proto3" json:"savepoint_records,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetRecoveryLogResponse) Reset() {
@@ -206,6 +208,13 @@ func (x *GetRecoveryLogResponse) GetDataDirectoryTimeMs() int64 {
 	return 0
 }
 
+func (x *GetRecoveryLogResponse) GetSavepointRecords() map[uint64][]byte {
+	if x != nil {
+		return x.SavepointRecords
+	}
+	return nil
+}
+
 var File_cairn_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_cairn_v1_recovery_proto_rawDesc = "" +
@@ -214,7 +223,7 @@ const file_cairn_v1_recovery_proto_rawDesc = "" +
 	"\x15GetRecoveryLogRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12,\n" +
 	"\x12first_batch_height\x18\x02 \x01(\x04R\x10firstBatchHeight\x12*\n" +
-	"\x11last_batch_height\x18\x03 \x01(\x04R\x0flastBatchHeight\"\xc4\x03\n" +
+	"\x11last_batch_height\x18\x03 \x01(\x04R\x0flastBatchHeight\"\xee\x04\n" +
 	"\x16GetRecoveryLogResponse\x12\"\n" +
 	"\fcertificates\x18\x01 \x03(\fR\fcertificates\x12\x16\n" +
 	"\x06bodies\x18\x02 \x03(\fR\x06bodies\x127\n" +
@@ -227,7 +236,11 @@ const file_cairn_v1_recovery_proto_rawDesc = "" +
 	"\vlocked_body\x18\t \x01(\fR\n" +
 	"lockedBody\x123\n" +
 	"\x16data_directory_time_ms\x18\n" +
-	" \x01(\x03R\x13dataDirectoryTimeMsB\x18\n" +
+	" \x01(\x03R\x13dataDirectoryTimeMs\x12c\n" +
+	"\x11savepoint_records\x18\v \x03(\v26.cairn.v1.GetRecoveryLogResponse.SavepointRecordsEntryR\x10savepointRecords\x1aC\n" +
+	"\x15SavepointRecordsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01B\x18\n" +
 	"\x16_earliest_state_heightB5Z3github.com/corvane-pay/cairn/proto/cairn/v1;cairnv1b\x06proto3"
 
 var (
@@ -242,17 +255,19 @@ func file_cairn_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_cairn_v1_recovery_proto_rawDescData
 }
 
-var file_cairn_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_cairn_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_cairn_v1_recovery_proto_goTypes = []any{
 	(*GetRecoveryLogRequest)(nil),  // 0: cairn.v1.GetRecoveryLogRequest
 	(*GetRecoveryLogResponse)(nil), // 1: cairn.v1.GetRecoveryLogResponse
+	nil,                            // 2: cairn.v1.GetRecoveryLogResponse.SavepointRecordsEntry
 }
 var file_cairn_v1_recovery_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	2, // 0: cairn.v1.GetRecoveryLogResponse.savepoint_records:type_name -> cairn.v1.GetRecoveryLogResponse.SavepointRecordsEntry
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_cairn_v1_recovery_proto_init() }
@@ -267,7 +282,7 @@ func file_cairn_v1_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cairn_v1_recovery_proto_rawDesc), len(file_cairn_v1_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

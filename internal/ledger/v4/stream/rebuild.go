@@ -33,13 +33,18 @@ func (s *Set) AppendSnapshot(buffer []byte) []byte {
 }
 
 // DecodeSnapshot checks a result of AppendSnapshot against header, and returns the states that it
-// certifies. The error wraps ErrInvalidSnapshot.
-func DecodeSnapshot(parameters *protocol.Parameters, header *protocol.Header, snapshot []byte) ([]v4.StreamState, error) {
+// certifies, with the frontier of each one's Sent. The error wraps ErrInvalidSnapshot.
+func DecodeSnapshot(
+	parameters *protocol.Parameters, header *protocol.Header, snapshot []byte,
+) (states []v4.StreamState, sentFrontiers []accumulator.Frontier, _ error) {
 	set := NewSet(parameters, header.Partition)
 	if err := set.decodeSnapshot(header, snapshot); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return set.states, nil
+	for index, state := range set.states {
+		sentFrontiers = append(sentFrontiers, set.peers[index].sent.GetFrontier(state.Sent.Length))
+	}
+	return set.states, sentFrontiers, nil
 }
 
 func (s *Set) decodeSnapshot(header *protocol.Header, snapshot []byte) error {

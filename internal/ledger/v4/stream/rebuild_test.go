@@ -135,7 +135,7 @@ func TestEveryByteOfASnapshotIsVerified(t *testing.T) {
 	commitBatch(t, set, nil, makeCredits([]protocol.ChainID{0}, findChains(parameters, 1, 1)[0], 11))
 	commitBatch(t, set, []*v4.Ack{makeAck(set, 1, 6)}, nil)
 	header, snapshot := &protocol.Header{MessagesRoot: v4.ComputeStreamsRoot(set.States())}, set.AppendSnapshot(nil)
-	states, err := DecodeSnapshot(parameters, header, snapshot)
+	states, _, err := DecodeSnapshot(parameters, header, snapshot)
 	require.NoError(t, err)
 	require.Equal(t, set.States(), states)
 	for index := range snapshot {

@@ -96,6 +96,18 @@ func (e *Engine) Open(callbacks engine.ExecutorConfig) (engine.Executor, error) 
 	return e.openState(callbacks, state)
 }
 
+// ListSavepointRecords implements engine.ConvertingEngine.
+func (e *Engine) ListSavepointRecords() map[uint64][]byte {
+	records := map[uint64][]byte{}
+	for _, committed := range e.config.Store.ListSavepoints() {
+		if lease := e.store.AcquireLease(&committed.Certificate.Header); lease != nil {
+			records[uint64(lease.Height)] = lease.Record
+			lease.Release()
+		}
+	}
+	return records
+}
+
 // ConvertSavepoint implements engine.ConvertingEngine.
 func (e *Engine) ConvertSavepoint(ledger engine.ConvertibleExecutor) (engine.OpenFunc, error) {
 	cache, _ := ledger.(convert.ChainCache)
