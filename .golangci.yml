@@ -36,7 +36,7 @@ linters:
     depguard:
       rules:
         utilities:
-          files: ["**/internal/{async,cpucache,hostdial,cputime,multihash,node/clock,eventloop,hugepage,protocol/codec,ring,version}/*.go", "**/proto/cairn/v1/*.go", "!$test"]
+          files: ["**/internal/{async,cpucache,hostdial,cputime,multihash,node/clock,node/sysmon,eventloop,hugepage,protocol/codec,ring,version}/*.go", "**/proto/cairn/v1/*.go", "!$test"]
           deny:
             - &other-packages
               pkg: github.com/corvane-pay/cairn
@@ -294,6 +294,7 @@ linters:
             - github.com/corvane-pay/cairn/internal/fault$
             - github.com/corvane-pay/cairn/internal/genesis$
             - github.com/corvane-pay/cairn/internal/node/clock$
+            - github.com/corvane-pay/cairn/internal/node/sysmon$
             - github.com/corvane-pay/cairn/internal/cputime$
             - github.com/corvane-pay/cairn/internal/node/host$
             - github.com/corvane-pay/cairn/internal/hugepage$
@@ -362,7 +363,7 @@ linters:
           files:
             - "**/internal/**/*.go"
             - "!$test"
-            - "!**/internal/{async,cpucache,hostdial,cputime,multihash,node/clock,eventloop,hugepage,protocol/codec,ring,version}/*.go"
+            - "!**/internal/{async,cpucache,hostdial,cputime,multihash,node/clock,node/sysmon,eventloop,hugepage,protocol/codec,ring,version}/*.go"
             - "!**/internal/{engine,protocol,protocol/accumulator,protocol/formats,protocol/merkle,protocol/protocoltest,protocol/v4,recovery,replica/timing}/*.go"
             - "!**/internal/ledger/v4/**/*.go"
             - "!**/internal/ledger/convert/*.go"

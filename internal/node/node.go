@@ -23,6 +23,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/node/api"
 	"github.com/corvane-pay/cairn/internal/node/clock"
 	"github.com/corvane-pay/cairn/internal/node/resources"
+	"github.com/corvane-pay/cairn/internal/node/sysmon"
 	"github.com/corvane-pay/cairn/internal/ops/access"
 	"github.com/corvane-pay/cairn/internal/ops/config"
 	"github.com/corvane-pay/cairn/internal/ops/maintenance"
@@ -290,6 +291,8 @@ func (n *node) addStopper(stopService func()) {
 
 func (n *node) runMaintenance(ctx context.Context) error {
 	var heap heapGrowth
+	throttle := sysmon.Throttle{ProcessorCount: n.tuning.Runtime.Threads}
+	defer throttle.Release()
 	for async.Sleep(ctx, maintenanceInterval) == nil {
 		if err := n.applyResumeStatements(); err != nil {
 			return err
@@ -308,6 +311,7 @@ func (n *node) runMaintenance(ctx context.Context) error {
 		n.cpuMeter.recordSample(n.sampler.TakeSample(n.clock.Now()), maxCores)
 		n.gcForecaster.recordSample(readGCSample())
 		n.updateLeadership()
+		throttle.Update()
 	}
 	return nil
 }

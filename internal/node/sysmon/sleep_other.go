@@ -1,0 +1,7 @@
+//go:build !linux
+
+package sysmon
+
+const canHoldProcessor = false
+
+func sleepOnProcessor() {}
