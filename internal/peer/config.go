@@ -30,6 +30,8 @@ const (
 	// writeBatchBytes is how much a writer sends before it looks at the lanes again.
 	writeBatchBytes = 256 << 10
 	tlsRecordBytes  = 16 << 10
+	// maxDirectBytes is the largest payload that SendDirectly writes itself.
+	maxDirectBytes = 4 << 10
 
 	minRedialDelay      = 5 * time.Millisecond
 	failureLogInterval  = 30 * time.Second

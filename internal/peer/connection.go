@@ -25,6 +25,8 @@ type connection struct {
 	// wireVersion is 0 if the negotiated version is not accepted.
 	wireVersion WireVersion
 
+	// writeMutex is held from the choice of frames to the end of their write, which keeps their order.
+	writeMutex    sync.Mutex
 	wakeup        chan struct{}
 	controlFrames chan frame
 	// ctx ends when the connection closes.
@@ -88,13 +90,16 @@ func (c *connection) runWriter(source *link) {
 		case <-c.ctx.Done():
 			return
 		case control := <-c.controlFrames:
+			c.writeMutex.Lock()
 			frames = append(frames[:0], control)
 		case <-c.wakeup:
+			c.writeMutex.Lock()
 			frames = source.takeFrames(c, frames[:0])
 		}
-		if len(frames) > 0 && c.writeBatch(frames) != nil {
-			return
+		if (len(frames) > 0 || c.socket.hasUnsentData()) && c.writeBatch(frames) != nil {
+			return // writeMutex stays locked, so that nothing follows a partial write.
 		}
+		c.writeMutex.Unlock()
 		releaseWrittenPayloads(frames)
 		clear(frames)
 	}
@@ -102,43 +107,14 @@ func (c *connection) runWriter(source *link) {
 
 // writeBatch packs frames into full TLS records, and the records into few system calls.
 func (c *connection) writeBatch(frames []frame) error {
+	c.socket.beginBatch()
+	return errors.Join(c.writeRecords(frames...), c.socket.endBatch())
+}
+
+func (c *connection) writeRecords(frames ...frame) error {
 	c.isActive.Store(true)
 	records := recordBuffers.Get().(*bufio.Writer)
 	defer recordBuffers.Put(records)
 	records.Reset(c.stream)
-	c.socket.beginBatch()
-	return errors.Join(writeFrames(records, frames...), c.socket.endBatch())
-}
-
-// batchingSocket buffers the writes between beginBatch and endBatch. It needs a
-// lock because TLS also writes, to send alerts and key updates, while it reads.
-type batchingSocket struct {
-	net.Conn
-	mutex  sync.Mutex
-	buffer *bufio.Writer
-}
-
-func (s *batchingSocket) Write(data []byte) (int, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.buffer != nil {
-		return s.buffer.Write(data)
-	}
-	return s.Conn.Write(data)
-}
-
-func (s *batchingSocket) beginBatch() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.buffer = socketBuffers.Get().(*bufio.Writer)
-	s.buffer.Reset(s.Conn)
-}
-
-func (s *batchingSocket) endBatch() error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	err := s.buffer.Flush()
-	socketBuffers.Put(s.buffer)
-	s.buffer = nil
-	return err
+	return writeFrames(records, frames...)
 }

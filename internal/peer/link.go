@@ -86,6 +86,26 @@ func (l *link) enqueueFrame(queued frame) {
 	}
 }
 
+// writeDirectly writes a small frame without blocking, or reports false if it must wait for the connection's writer.
+func (l *link) writeDirectly(direct frame) bool {
+	l.mutex.Lock()
+	c := l.connection
+	isIdle := c != nil && len(direct.payload) <= maxDirectBytes && !l.hasFrames() && c.writeMutex.TryLock()
+	l.mutex.Unlock()
+	if !isIdle {
+		return false
+	}
+	defer c.writeMutex.Unlock()
+	if c.socket.hasUnsentData() {
+		return false
+	}
+	l.transport.counters[direct.kind].sent.add(1, len(direct.payload))
+	if c.writeRecords(direct) != nil {
+		c.close()
+	}
+	return true
+}
+
 // takeFrames moves about writeBatchBytes from the queue to frames, lower lanes first.
 func (l *link) takeFrames(writer *connection, frames []frame) []frame {
 	l.mutex.Lock()
@@ -120,6 +140,7 @@ func (l *link) hasFrames() bool {
 func (l *link) attachConnection(attached *connection) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	attached.socket.stopBlocking(attached.wakeWriter)
 	l.connection, l.remainingProbes = attached, 0
 	l.remote.isFailing.Store(false)
 	l.remote.dialer.SetFallback(l.remote.address, attached.socket.RemoteAddr())

@@ -56,6 +56,22 @@ type Sender interface {
 	ListPeers() []Info
 }
 
+// DirectSender is a Sender that can also write on the caller's goroutine.
+type DirectSender interface {
+	// SendDirectly is Send on LaneConsensus, except that it writes a small payload to an idle connection itself. That
+	// saves waking a thread, and takes the caller tens of microseconds, so it does not suit a message to many peers.
+	SendDirectly(to protocol.PublicKey, partition protocol.PartitionID, payload []byte)
+}
+
+// SendDirectly calls the method of that name if sender has it, and otherwise Send.
+func SendDirectly(sender Sender, to protocol.PublicKey, partition protocol.PartitionID, payload []byte) {
+	if direct, isDirect := sender.(DirectSender); isDirect {
+		direct.SendDirectly(to, partition, payload)
+	} else {
+		sender.Send(to, partition, LaneConsensus, payload)
+	}
+}
+
 // Receiver accepts messages. Its methods are called concurrently.
 type Receiver interface {
 	// HandleMessage may retain payload but must not modify it. Blocking delays

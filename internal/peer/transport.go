@@ -115,9 +115,24 @@ func (t *Transport) Close() {
 
 // Send implements Sender.
 func (t *Transport) Send(to protocol.PublicKey, partition protocol.PartitionID, lane Lane, payload []byte) {
+	if selected := t.routeMessage(to, partition, lane, payload); selected != nil {
+		selected.enqueueFrame(frame{frameKind(lane), partition, payload})
+	}
+}
+
+// SendDirectly implements DirectSender.
+func (t *Transport) SendDirectly(to protocol.PublicKey, partition protocol.PartitionID, payload []byte) {
+	sent := frame{frameKind(LaneConsensus), partition, payload}
+	if selected := t.routeMessage(to, partition, LaneConsensus, payload); selected != nil && !selected.writeDirectly(sent) {
+		selected.enqueueFrame(sent)
+	}
+}
+
+// routeMessage returns the link for a message, or nil if it has delivered it to this node or dropped it.
+func (t *Transport) routeMessage(to protocol.PublicKey, partition protocol.PartitionID, lane Lane, payload []byte) *link {
 	if to == t.self.key && t.self.hostsPartition(partition) {
 		t.receiver.HandleMessage(to, partition, lane, payload)
-		return
+		return nil
 	}
 	destination := t.findRemote(route{to, partition})
 	if destination == nil {
@@ -125,10 +140,10 @@ func (t *Transport) Send(to protocol.PublicKey, partition protocol.PartitionID, 
 	}
 	if destination == nil || len(payload) > MaxMessageBytes || t.faults.IsPeerCut(to) {
 		t.counters[lane].dropped.Add(1)
-		return
+		return nil
 	}
 	// A node without an address cannot be dialed, and opens no bulk connection to receive batches.
-	destination.selectLink(lane.IsBulk() && destination.address != "").enqueueFrame(frame{frameKind(lane), partition, payload})
+	return destination.selectLink(lane.IsBulk() && destination.address != "")
 }
 
 // GetRoundTrip returns the network's round trip time to the node of peer that hosts

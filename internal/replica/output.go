@@ -122,7 +122,11 @@ func (r *Replica) sendConsensusMessages(messages []consensus.Message) {
 			recipients = r.listPeerKeys()
 		}
 		for _, key := range recipients {
-			if r.pauses.admitMessage(key, message.Payload, r.gate.Now) {
+			switch {
+			case !r.pauses.admitMessage(key, message.Payload, r.gate.Now):
+			case len(messages) == 1 && len(recipients) == 1:
+				peer.SendDirectly(r.config.Sender, key, r.config.Partition, message.Payload)
+			default:
 				r.sendMessage(key, peer.LaneConsensus, message.Payload)
 			}
 		}

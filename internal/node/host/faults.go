@@ -29,6 +29,11 @@ func (s *faultySender) Send(to protocol.PublicKey, partition protocol.PartitionI
 	s.Sender.Send(to, partition, lane, payload)
 }
 
+// SendDirectly implements peer.DirectSender.
+func (s *faultySender) SendDirectly(to protocol.PublicKey, partition protocol.PartitionID, payload []byte) {
+	peer.SendDirectly(s.Sender, to, partition, payload)
+}
+
 // observeMessage must see each received message before its replica does.
 func (s *faultySender) observeMessage(from protocol.PublicKey, partition protocol.PartitionID, lane peer.Lane, payload []byte) {
 	if lane == peer.LaneSnapshots && s.faults.Settings().CorruptSnapshots.Probability > 0 {
