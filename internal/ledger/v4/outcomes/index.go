@@ -124,6 +124,12 @@ func (t *table) reserveSlots() {
 	}
 }
 
+func (x *index) prefetchSlot(key bucket, hash uint64) {
+	if t := x.tables[key]; t != nil {
+		cpucache.PrefetchValue(&t.slots[t.getHome(hash)])
+	}
+}
+
 // hasMatch reports whether isMatch returns true for the offset of an entry with the given bucket and hash.
 // isMatch also gets offsets that have expired.
 func (x *index) hasMatch(key bucket, hash uint64, isMatch func(offset uint64) bool) bool {

@@ -63,6 +63,11 @@ func (l *Log) FindOutcome(key v4.OutcomeKey, outcome *v4.Outcome) (batch v4.Segm
 	return batch, found
 }
 
+// PrefetchOutcome starts to load what FindOutcome reads first for key.
+func (l *Log) PrefetchOutcome(key v4.OutcomeKey) {
+	l.index.prefetchSlot(getBucket(key.ID), l.index.hashKey(key.AppendTo(make([]byte, 0, maxKeyBytes))))
+}
+
 // findSegment returns the segment that has the byte at offset, or nil if it has expired.
 func (l *Log) findSegment(offset uint64) *segment {
 	next, _ := slices.BinarySearchFunc(l.segments, offset+1, func(s segment, end uint64) int { return cmp.Compare(s.offset, end) })

@@ -270,6 +270,7 @@ func (b *builder) selectBlocks() error {
 	e.partition.schedule.prefetchChains(scratch.chains)
 	scratch.slots = e.partition.chains.table.FindSlots(scratch.slots[:0], scratch.chains)
 	e.partition.schedule.prefetchPositions(scratch.chains)
+	b.prefetchOutcomes()
 	blocks := resizeSlice(b.batch.Blocks, len(b.groupEnds))
 	b.blocks.reset(b)
 	for step := range blocks {
@@ -290,6 +291,18 @@ func (b *builder) selectBlocks() error {
 		return len(block.Consumed)+len(block.Operations) == 0 && !block.IsCheckpoint()
 	})
 	return nil
+}
+
+func (b *builder) prefetchOutcomes() {
+	e, group := b.execution, 0
+	for index, current := range b.candidates {
+		if index == b.groupEnds[group] {
+			group++
+		}
+		if current.kind == candidateOperation {
+			e.partition.prefetchOutcome(e.scratch.slots[group], b.input.Operations[current.index].Operation)
+		}
+	}
 }
 
 // estimateEncodedBytes returns a capacity that usually holds the encoded body.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/corvane-pay/cairn/internal/cpucache"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/account"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/manifest"
 	"github.com/corvane-pay/cairn/internal/multihash"
@@ -140,6 +141,12 @@ func (e *Execution) loadChains() {
 	s := &e.scratch
 	s.chains = appendChains(s.chains[:0], &e.Batch.Body)
 	s.slots = e.partition.chains.table.FindSlots(s.slots[:0], s.chains)
+	for blockIndex := 0; !e.isBuilding && blockIndex < len(s.slots); blockIndex++ {
+		operations := e.Batch.Blocks[blockIndex].Operations
+		for index := range operations {
+			e.partition.prefetchOutcome(s.slots[blockIndex], &operations[index].Operation)
+		}
+	}
 }
 
 func appendChains(chains []protocol.ChainID, body *v4.Body) []protocol.ChainID {
@@ -172,6 +179,10 @@ func (e *Execution) executeBlocks() error {
 	e.startPass()
 	e.changes = resizeSlice(e.changes, len(e.Batch.Blocks))
 	for index := range e.changes {
+		const prefetchDistance = 4
+		if index+prefetchDistance < len(e.changes) {
+			cpucache.PrefetchValue(&e.changes[index+prefetchDistance])
+		}
 		block, c := &e.Batch.Blocks[index], &e.changes[index]
 		c.slot, c.isExecuted = e.scratch.slots[index], false
 		c.isRecordTrusted, c.isRecordUnconfirmed = false, false

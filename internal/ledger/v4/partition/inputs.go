@@ -1,12 +1,14 @@
 package partition
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/corvane-pay/cairn/internal/ledger/v4/account"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/outcomes"
+	"github.com/corvane-pay/cairn/internal/ledger/v4/rows"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 )
@@ -131,6 +133,14 @@ func (x *executedIDs) hasExecuted(draft *account.Draft, earlier []v4.Executed, i
 	}
 	_, found := x.log.FindOutcome(key, &x.outcome)
 	return found
+}
+
+// prefetchOutcome starts to load what hasExecuted reads for operation, whose chain is at slot.
+// Only an ID that is out of order needs the log, but the clients of a network reorder many.
+func (p *Partition) prefetchOutcome(slot rows.Slot, operation *protocol.Operation) {
+	if slot != rows.NoSlot && bytes.Compare(operation.ID[:], p.chains.table.GetRow(slot).HighestID[:]) <= 0 {
+		p.outcomes.PrefetchOutcome(newOperationKey(operation.Chain, operation.ID))
+	}
 }
 
 func newOperationKey(chain protocol.ChainID, id protocol.OperationID) v4.OutcomeKey {
