@@ -89,6 +89,9 @@ func (r *Replica) Subscribe(notify func(*engine.Batch)) (cancel func()) {
 	return func() { added.isCanceled.Store(true) }
 }
 
+// OffloadWork runs work outside the loop. After the last queued task it runs on that task's thread, which saves a subscriber waking another.
+func (r *Replica) OffloadWork(work func()) { r.gate.Loop.Offload(work, func() {}) }
+
 func (r *Replica) notifySubscribers(batch *engine.Batch) {
 	r.subscribers = slices.DeleteFunc(r.subscribers, func(each *subscriber) bool { return each.isCanceled.Load() })
 	for _, each := range r.subscribers {

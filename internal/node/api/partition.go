@@ -73,7 +73,9 @@ func newPartition(id protocol.PartitionID, validator string, hosted *replica.Rep
 // handleBatch runs on the replica's loop.
 func (p *partition) handleBatch(batch *engine.Batch) {
 	p.consumed.addBatch(batch)
-	p.credits.addBatch(batch)
+	if p.credits.addBatch(batch) {
+		p.replica.OffloadWork(p.credits.indexNextBatch)
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	header := &batch.Certificate.Header

@@ -119,9 +119,8 @@ func NewServer(config Config) *Server {
 		unsubscribe := p.replica.Subscribe(p.handleBatch)
 		s.tasks.Go(func() {
 			defer unsubscribe()
-			p.credits.indexBatches(s.ctx)
+			p.credits.traceWaiters(s.ctx, creditLookup{s, p})
 		})
-		s.tasks.Go(func() { p.credits.traceWaiters(s.ctx, creditLookup{s, p}) })
 		s.tasks.Go(func() {
 			p.watches.dispatchBatches(s.ctx, func(batch *engine.Batch) { s.watchedBatches.addBatch(p, batch) })
 		})

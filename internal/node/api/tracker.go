@@ -77,6 +77,8 @@ func (w *creditWaiter) resolve(result *cairnv1.CreditResult) {
 type creditTracker struct {
 	batches    chan *engine.Batch
 	traceEarly chan struct{}
+	// orderMutex makes concurrent calls index batches in the order of the queue.
+	orderMutex sync.Mutex
 
 	mutex sync.Mutex
 	// recent and older are two generations of the index.
@@ -107,24 +109,21 @@ func newCreditTracker() *creditTracker {
 	}
 }
 
-// addBatch queues batch for the index, or drops it if the queue is full.
-func (t *creditTracker) addBatch(batch *engine.Batch) {
+// addBatch queues batch for indexNextBatch, or reports false if the queue is full.
+func (t *creditTracker) addBatch(batch *engine.Batch) bool {
 	select {
 	case t.batches <- batch:
+		return true
 	default:
+		return false
 	}
 }
 
-// indexBatches indexes queued batches until ctx ends.
-func (t *creditTracker) indexBatches(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case batch := <-t.batches:
-			t.indexBatch(batch, time.Now())
-		}
-	}
+// indexNextBatch must be called once for each queued batch.
+func (t *creditTracker) indexNextBatch() {
+	t.orderMutex.Lock()
+	defer t.orderMutex.Unlock()
+	t.indexBatch(<-t.batches, time.Now())
 }
 
 func (t *creditTracker) indexBatch(batch *engine.Batch, now time.Time) {

@@ -23,7 +23,7 @@ const (
 
 // watchIndex wakes the streams of one partition in rounds: those that follow a chain with a new block, and those that have been idle.
 type watchIndex struct {
-	// queueMutex is the only lock that the replica's loop takes.
+	// queueMutex is the only lock for which the replica's loop waits.
 	queueMutex sync.Mutex
 	batches    []*engine.Batch
 	notify     chan struct{}
@@ -81,10 +81,26 @@ func (x *watchIndex) subscribe(ids []protocol.ChainID) (_ *watchSubscription, ca
 
 // addBatch runs on the replica's loop.
 func (x *watchIndex) addBatch(batch *engine.Batch) {
+	if x.skipUnwatchedBatch(batch) {
+		return
+	}
 	x.queueMutex.Lock()
 	x.batches = append(x.batches, batch)
 	x.queueMutex.Unlock()
 	async.SendSignal(x.notify)
+}
+
+// skipUnwatchedBatch reports true only if the partition has no stream, so that dispatchBatches need not wake.
+func (x *watchIndex) skipUnwatchedBatch(batch *engine.Batch) bool {
+	if !x.mutex.TryLock() {
+		return false
+	}
+	defer x.mutex.Unlock()
+	if x.byWakeTime.Len() > 0 {
+		return false
+	}
+	x.latestHeight = batch.Certificate.Header.Height
+	return true
 }
 
 // dispatchBatches runs the rounds until ctx ends. Before a stream is woken for a batch, it passes that to prepareBatch.
