@@ -32,6 +32,16 @@ func certifyBlocks(height protocol.BatchHeight, ids ...protocol.ChainID) *engine
 	return v3.WrapBatch(protocoltest.NewCommittee(1, 1).CertifyBatch(protocol.Header{Height: height}, body))
 }
 
+func TestBatchesBeforeTheFirstStreamLeaveNoGap(t *testing.T) {
+	index := newWatchIndex()
+	index.addBatch(certifyBlocks(7, 1))
+	require.Empty(t, index.notify)
+	index.subscribe([]protocol.ChainID{1})
+	index.addBatch(certifyBlocks(8, 2))
+	require.Len(t, index.batches, 1)
+	require.False(t, index.dispatchBatch(index.batches[0]))
+}
+
 func TestBatchWakesOnlyTheStreamsOfItsChains(t *testing.T) {
 	index := newWatchIndex()
 	busy, cancelBusy := index.subscribe([]protocol.ChainID{1, 2, 3})
