@@ -283,7 +283,7 @@ func (p *progressFile) replaceRecord(record consensus.ProgressRecord) error {
 // writeContent opens the file for each write, so that it also replaces one that was deleted.
 func (p *progressFile) writeContent(encoded []byte) error {
 	defer p.isDirty.Store(true)
-	file, err := os.OpenFile(p.path, os.O_WRONLY, 0)
+	file, err := openWithoutPoller(p.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		if err := config.WriteFile(p.path, encoded, config.PublicFileMode); err != nil {
 			return err
@@ -295,6 +295,15 @@ func (p *progressFile) writeContent(encoded []byte) error {
 	}
 	_, err = file.Write(encoded)
 	return errors.Join(err, file.Close())
+}
+
+// openWithoutPoller opens path for writing. os.OpenFile makes four more system calls, to find that a regular file cannot be polled.
+func openWithoutPoller(path string) (*os.File, error) {
+	descriptor, err := unix.Open(path, unix.O_WRONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return os.OpenFile(path, os.O_WRONLY, 0) // It repeats an interrupted call, and names path in its error.
+	}
+	return os.NewFile(uintptr(descriptor), path), nil
 }
 
 // syncFile makes the latest write durable, or returns why it is not.
