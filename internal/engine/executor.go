@@ -100,6 +100,17 @@ type Request struct {
 	Operation *protocol.Operation
 	Digest    protocol.Hash
 	Key       protocol.PublicKey
+	// Hints may be nil, or wrong. Execution ignores it.
+	Hints *protocol.SignatureHints
+}
+
+// NewSignatureCheck returns the check of the owner signature of r.
+func (r *Request) NewSignatureCheck() protocol.SignatureCheck {
+	check := protocol.SignatureCheck{Key: r.Key, Digest: r.Digest, Signature: r.Operation.Signature}
+	if r.Hints != nil {
+		check.Hints = r.Hints[:]
+	}
+	return check
 }
 
 // Execution is the speculative result of one batch. Several can exist for one height, and any of them can be committed.

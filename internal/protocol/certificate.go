@@ -91,6 +91,8 @@ type Certificate struct {
 	Round  Round
 	Phase  Phase
 	Votes  []Vote
+	// VoteHints is empty, or has the hint for each vote's commitment. It may be wrong, and only AppendWithHints encodes it.
+	VoteHints []byte
 }
 
 // AppendTo implements codec.Encoder.
@@ -107,6 +109,22 @@ func (c *Certificate) Decode(reader *codec.Reader) {
 	c.Round = codec.ReadUnsigned[Round](reader)
 	c.Phase = readEnum[Phase](reader, phaseNames)
 	c.Votes = codec.ReadList[Vote](reader, MaxMembers)
+}
+
+// AppendWithHints is AppendTo for the end of a message between peers. Only a certificate of Version4 keeps its hints.
+func (c *Certificate) AppendWithHints(buffer []byte) []byte {
+	if !c.Header.HasVersion(Version4) || len(c.VoteHints) != HintBytes*len(c.Votes) {
+		return c.AppendTo(buffer)
+	}
+	return append(c.AppendTo(buffer), c.VoteHints...)
+}
+
+// DecodeWithHints reads a value written by AppendWithHints.
+func (c *Certificate) DecodeWithHints(reader *codec.Reader) {
+	c.Decode(reader)
+	if c.Header.HasVersion(Version4) && reader.Remaining() > 0 {
+		c.VoteHints = slices.Clone(reader.ReadRaw(HintBytes * len(c.Votes)))
+	}
 }
 
 // CertifiedBatch is a decoded batch with its certificate. It is immutable.

@@ -52,6 +52,9 @@ func (c *keyCache) getEntry(index int32) *keyCacheEntry {
 
 // decompressKeys sets each of points to the key at its index, and reports whether all keys encode points of the curve.
 func (c *keyCache) decompressKeys(points []*curve.EdwardsPoint, keys []PublicKey) bool {
+	if len(keys) == 0 {
+		return true
+	}
 	missing := c.copyCachedPoints(points, keys)
 	if len(missing) == 0 {
 		return true

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
@@ -18,6 +19,13 @@ type SignatureCheck struct {
 	Key       PublicKey
 	Digest    Hash
 	Signature Signature
+	// Hints is empty, or the start of a SignatureHints. It affects only the cost of the check.
+	Hints []byte
+}
+
+// IsSameCheck reports whether c and other differ at most in their hints.
+func (c *SignatureCheck) IsSameCheck(other *SignatureCheck) bool {
+	return c.Key == other.Key && c.Digest == other.Digest && c.Signature == other.Signature
 }
 
 // Scheme verifies signatures. It is safe for concurrent use.
@@ -43,10 +51,7 @@ func (r *EpochRecord) SelectScheme(scheme Scheme) Scheme {
 	return scheme
 }
 
-var (
-	zip215Options  = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
-	batchVerifiers = sync.Pool{New: func() any { return ed25519.NewBatchVerifier() }}
-)
+var zip215Options = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
 
 // maxExpandedVotes is the largest group of votes that is verified with the members' tables. The library ignores
 // them in a larger one, which normally has the votes of several certificates and so repeats its keys.
@@ -54,30 +59,45 @@ const maxExpandedVotes = 93
 
 type ed25519Scheme struct {
 	isKeyRejected func(PublicKey) bool
-	// memberKeys maps each committee key to its *ed25519.ExpandedPublicKey, a table of 1.5 KB.
+	// memberKeys maps each committee key to its *memberKey.
 	memberKeys sync.Map
+}
+
+// memberKey has a table of 1.5 KB for single signatures, and one for groups.
+type memberKey struct {
+	single *ed25519.ExpandedPublicKey
+	point  *curve.ExpandedEdwardsPoint
+}
+
+func newMemberKey(key PublicKey) (*memberKey, error) {
+	point, err := curve.NewEdwardsPoint().SetCompressedY((*curve.CompressedEdwardsY)(&key))
+	if err != nil {
+		return nil, err
+	}
+	single, err := ed25519.NewExpandedPublicKey(key[:])
+	return &memberKey{single, curve.NewExpandedEdwardsPoint(point)}, err
 }
 
 // cacheMemberKeys speeds up verification for the members of record, if scheme supports it.
 func cacheMemberKeys(scheme Scheme, record *EpochRecord) {
 	if s, isEd25519 := record.SelectScheme(scheme).(*ed25519Scheme); isEd25519 {
 		for _, member := range record.Members {
-			if expanded, err := ed25519.NewExpandedPublicKey(member.Key[:]); err == nil && !s.isKeyRejected(member.Key) {
+			if expanded, err := newMemberKey(member.Key); err == nil && !s.isKeyRejected(member.Key) {
 				s.memberKeys.Store(member.Key, expanded)
 			}
 		}
 	}
 }
 
-func (s *ed25519Scheme) findMemberKey(key PublicKey) (*ed25519.ExpandedPublicKey, bool) {
+func (s *ed25519Scheme) findMemberKey(key PublicKey) (*memberKey, bool) {
 	value, _ := s.memberKeys.Load(key)
-	expanded, found := value.(*ed25519.ExpandedPublicKey)
+	expanded, found := value.(*memberKey)
 	return expanded, found
 }
 
 func (s *ed25519Scheme) Verify(key PublicKey, digest Hash, signature Signature) bool {
 	if expanded, found := s.findMemberKey(key); found {
-		return ed25519.VerifyExpandedWithOptions(expanded, digest[:], signature[:], zip215Options)
+		return ed25519.VerifyExpandedWithOptions(expanded.single, digest[:], signature[:], zip215Options)
 	}
 	return !s.isKeyRejected(key) && ed25519.VerifyWithOptions(key[:], digest[:], signature[:], zip215Options)
 }
@@ -114,24 +134,9 @@ func (s *ed25519Scheme) verifyCombined(checks []SignatureCheck) bool {
 		}
 	}
 	if _, areVotes := s.findMemberKey(checks[0].Key); areVotes && len(checks) <= maxExpandedVotes {
-		return s.verifyWithExpandedKeys(checks)
+		return verifyVotes(checks, s.findMemberKey)
 	}
 	return verifyGroup(checks, &ownerKeys)
-}
-
-func (s *ed25519Scheme) verifyWithExpandedKeys(checks []SignatureCheck) bool {
-	verifier := batchVerifiers.Get().(*ed25519.BatchVerifier)
-	defer batchVerifiers.Put(verifier)
-	verifier.Reset()
-	for index := range checks {
-		check := &checks[index]
-		if expanded, found := s.findMemberKey(check.Key); found {
-			verifier.AddExpandedWithOptions(expanded, check.Digest[:], check.Signature[:], zip215Options)
-		} else {
-			verifier.ForceNoPublicKeyExpansion().AddWithOptions(check.Key[:], check.Digest[:], check.Signature[:], zip215Options)
-		}
-	}
-	return verifier.VerifyBatchOnly(nil)
 }
 
 // ExpandedKey is an Ed25519 private key with its public key. It holds no pointers, so a map of many costs the garbage collector nothing.

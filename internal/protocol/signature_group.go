@@ -29,40 +29,82 @@ type groupEquation struct {
 	points       []*curve.EdwardsPoint
 	scalars      []*scalar.Scalar
 	coefficients []byte
-	// keys lists the distinct keys in the order of their terms, and keyTerms maps each to the index of its term.
-	keys     []PublicKey
-	keyTerms map[PublicKey]int
+	// keyTerms maps each distinct key to the index of its term, and firstChecks has the index of its first check, in the order of the terms.
+	keyTerms    map[PublicKey]int
+	firstChecks []int
+
+	// The other fields are scratch memory, for the keys without a hint and for the members' tables.
+	unhintedKeys   []PublicKey
+	unhintedPoints []*curve.EdwardsPoint
+	tables         []*curve.ExpandedEdwardsPoint
 }
 
 // verifyGroup reports whether every check passes under the ZIP-215 rules.
 func verifyGroup(checks []SignatureCheck, keys *keyCache) bool {
-	equation := groupEquations.Get().(*groupEquation)
-	defer groupEquations.Put(equation)
-	equation.reserveTerms(max(1+2*len(checks), pippengerTerms))
-	clear(equation.keyTerms)
-	equation.keys = equation.keys[:0]
-	points, scalars := equation.points, equation.scalars
-	coefficients := equation.coefficients[:coefficientBytes*len(checks)]
+	e := groupEquations.Get().(*groupEquation)
+	defer groupEquations.Put(e)
+	if !e.setTerms(checks) {
+		return false
+	}
+	e.unhintedKeys, e.unhintedPoints = e.unhintedKeys[:0], e.unhintedPoints[:0]
+	termCount := 1 + len(checks)
+	for _, index := range e.firstChecks {
+		check := &checks[index]
+		if !decodeWithHint(e.points[termCount], (*[curve.CompressedPointSize]byte)(&check.Key), check.Hints[min(HintBytes, len(check.Hints)):]) {
+			e.unhintedKeys, e.unhintedPoints = append(e.unhintedKeys, check.Key), append(e.unhintedPoints, e.points[termCount])
+		}
+		termCount++
+	}
+	if !keys.decompressKeys(e.unhintedPoints, e.unhintedKeys) {
+		return false
+	}
+	for ; termCount >= minPaddedTerms && termCount < pippengerTerms; termCount++ {
+		e.scalars[termCount].Zero()
+		e.points[termCount].Identity()
+	}
+	return curve.NewEdwardsPoint().MultiscalarMulVartime(e.scalars[:termCount], e.points[:termCount]).IsSmallOrder()
+}
+
+// verifyVotes is verifyGroup with the tables that findKey returns, unless it lacks one.
+func verifyVotes(checks []SignatureCheck, findKey func(PublicKey) (*memberKey, bool)) bool {
+	e := groupEquations.Get().(*groupEquation)
+	defer groupEquations.Put(e)
+	if !e.setTerms(checks) {
+		return false
+	}
+	e.tables = e.tables[:0]
+	for _, index := range e.firstChecks {
+		member, isMember := findKey(checks[index].Key)
+		if !isMember {
+			return verifyGroup(checks, &ownerKeys)
+		}
+		e.tables = append(e.tables, member.point)
+	}
+	firstKeyTerm := 1 + len(checks)
+	return curve.NewEdwardsPoint().ExpandedMultiscalarMulVartime(
+		e.scalars[firstKeyTerm:][:len(e.tables)], e.tables, e.scalars[:firstKeyTerm], e.points[:firstKeyTerm]).IsSmallOrder()
+}
+
+// setTerms sets the term of B, one for each commitment, and then the scalar of each distinct key. It reports false for a malformed signature.
+func (e *groupEquation) setTerms(checks []SignatureCheck) bool {
+	e.reserveTerms(max(1+2*len(checks), pippengerTerms))
+	clear(e.keyTerms)
+	e.firstChecks = e.firstChecks[:0]
+	points, scalars := e.points, e.scalars
+	coefficients := e.coefficients[:coefficientBytes*len(checks)]
 	_, _ = rand.Read(coefficients) // It never returns an error.
 
 	points[0].Neg(curve.ED25519_BASEPOINT_POINT)
 	responseSum := scalars[0].Zero()
-	termCount := 1 + len(checks)
 	for index := range checks {
 		check, commitmentTerm := &checks[index], 1+index
-		keyTerm, hasKeyTerm := equation.keyTerms[check.Key]
-		if !hasKeyTerm {
-			keyTerm = termCount
-			termCount++
-			equation.keyTerms[check.Key] = keyTerm
-			equation.keys = append(equation.keys, check.Key)
-			scalars[keyTerm].Zero()
-		}
 		if !scalar.ScMinimalVartime(check.Signature[curve.CompressedPointSize:]) {
 			return false
 		}
-		if _, err := points[commitmentTerm].SetCompressedY((*curve.CompressedEdwardsY)(check.Signature[:])); err != nil {
-			return false
+		if commitment := (*[curve.CompressedPointSize]byte)(check.Signature[:]); !decodeWithHint(points[commitmentTerm], commitment, check.Hints) {
+			if _, err := points[commitmentTerm].SetCompressedY((*curve.CompressedEdwardsY)(commitment)); err != nil {
+				return false
+			}
 		}
 		var coefficient [scalar.ScalarSize]byte
 		copy(coefficient[:coefficientBytes], coefficients[coefficientBytes*index:])
@@ -72,17 +114,17 @@ func verifyGroup(checks []SignatureCheck, keys *keyCache) bool {
 		_, _ = response.SetBits(check.Signature[curve.CompressedPointSize:])
 		_, _ = scalars[commitmentTerm].SetBits(coefficient[:])
 		_, _ = challenge.SetBytesModOrderWide(challengeHash[:])
-		scalars[keyTerm].Add(scalars[keyTerm], challenge.Mul(&challenge, scalars[commitmentTerm]))
+		challenge.Mul(&challenge, scalars[commitmentTerm])
+		if keyTerm, hasKeyTerm := e.keyTerms[check.Key]; hasKeyTerm {
+			scalars[keyTerm].Add(scalars[keyTerm], &challenge)
+		} else {
+			keyTerm = 1 + len(checks) + len(e.firstChecks)
+			e.keyTerms[check.Key], e.firstChecks = keyTerm, append(e.firstChecks, index)
+			scalars[keyTerm].Set(&challenge)
+		}
 		responseSum.Add(responseSum, response.Mul(&response, scalars[commitmentTerm]))
 	}
-	if !keys.decompressKeys(points[1+len(checks):termCount], equation.keys) {
-		return false
-	}
-	for ; termCount >= minPaddedTerms && termCount < pippengerTerms; termCount++ {
-		scalars[termCount].Zero()
-		points[termCount].Identity()
-	}
-	return curve.NewEdwardsPoint().MultiscalarMulVartime(scalars[:termCount], points[:termCount]).IsSmallOrder()
+	return true
 }
 
 func (e *groupEquation) reserveTerms(termCount int) {

@@ -187,6 +187,8 @@ func TestBatchAgreesWithSingleVerificationOnRepeatedIrregularKeys(t *testing.T) 
 				group = append(group, accepted[random.IntN(len(accepted))])
 			}
 			require.True(t, scheme.verifyCombined(group), "size %d", size)
+			addHints(group[:size/2])
+			require.True(t, scheme.verifyCombined(group), "size %d", size)
 			for range 8 {
 				altered, index := slices.Clone(group), random.IntN(size)
 				if altered[index] = signed[random.IntN(len(signed))]; random.IntN(2) == 0 {
@@ -216,17 +218,20 @@ func TestBatchNamesExactlyTheInvalidSignatures(t *testing.T) {
 // BenchmarkOwnerSignatures cycles through 250,000 keys, so that the processor's caches hold few of them.
 func BenchmarkOwnerSignatures(b *testing.B) {
 	signed, scheme := signGroup(250_000), Ed25519.(*ed25519Scheme)
+	hinted := addHints(slices.Clone(signed))
 	SetKeyCacheBytes(96 << 20)
 	for group := range slices.Chunk(signed, 1000) {
 		require.True(b, verifyGroup(group, &ownerKeys))
 	}
-	for _, groupSize := range []int{64, 256} {
+	for _, groupSize := range []int{64, 100, 256} {
 		for _, variant := range []struct {
 			name   string
 			verify func([]SignatureCheck) bool
 		}{
-			{"library", scheme.verifyWithExpandedKeys},
 			{"cached", scheme.verifyCombined},
+			{"hinted", func(group []SignatureCheck) bool {
+				return scheme.verifyCombined(hinted[len(signed)-cap(group):][:len(group)])
+			}},
 			{"one invalid", func(group []SignatureCheck) bool {
 				group = slices.Clone(group)
 				group[rand.IntN(len(group))].Digest[0]++

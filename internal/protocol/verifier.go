@@ -180,6 +180,9 @@ func (v *Verifier) addVotes(group *voteGroup, certificate *Certificate, phase Ph
 		if len(vote.Excluded) > 0 {
 			check.Digest = computeDigest(vote.Excluded)
 		}
+		if hints := certificate.VoteHints; len(hints) == HintBytes*len(certificate.Votes) {
+			check.Hints = hints[HintBytes*index:][:HintBytes]
+		}
 		group.checks = append(group.checks, check)
 	}
 	return nil

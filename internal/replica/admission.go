@@ -42,26 +42,30 @@ func (r *Replica) Submit(operations []*protocol.Operation, done func(index int, 
 	})
 }
 
-func (r *Replica) handleForwardedOperations(from protocol.PublicKey, operations []protocol.Operation, checkedKeys []protocol.PublicKey) {
+func (r *Replica) handleForwardedOperations(from protocol.PublicKey, operations []protocol.Operation, claims []mempool.Claim) {
 	if r.isServing() {
-		r.mempool.AddForwarded(from, operations, checkedKeys...)
+		r.mempool.AddForwarded(from, operations, claims...)
 	}
 }
 
 func (r *Replica) forwardOperations(to protocol.PublicKey, requests []engine.Request) {
 	capacity := min(len(requests), maxForwardedOperations)
-	vouched := vouchedOperations{make([]protocol.PublicKey, 0, capacity), forwardedOperations{make([]protocol.Operation, 0, capacity)}}
+	vouched := vouchedOperations{make([]mempool.Claim, 0, capacity), forwardedOperations{make([]protocol.Operation, 0, capacity)}}
 	kind, content := kindOperations, message(&vouched.forwardedOperations)
 	if r.config.Verifier.LatestEpoch().HasVersion(protocol.Version4) {
 		kind, content = kindVouchedOperations, &vouched
 	}
 	size := 0
 	for index, request := range requests {
-		vouched.keys, vouched.operations = append(vouched.keys, request.Key), append(vouched.operations, *request.Operation)
+		claim := mempool.Claim{Key: request.Key}
+		if request.Hints != nil {
+			claim.Hints = *request.Hints
+		}
+		vouched.claims, vouched.operations = append(vouched.claims, claim), append(vouched.operations, *request.Operation)
 		size += request.Operation.EncodedSize()
 		if index == len(requests)-1 || len(vouched.operations) == maxForwardedOperations || size >= maxForwardedBytes {
 			r.sendMessage(to, peer.LaneReplica, encodeMessage(kind, content))
-			vouched.keys, vouched.operations, size = vouched.keys[:0], vouched.operations[:0], 0
+			vouched.claims, vouched.operations, size = vouched.claims[:0], vouched.operations[:0], 0
 		}
 	}
 }

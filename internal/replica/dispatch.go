@@ -29,7 +29,7 @@ func (r *Replica) dispatchMessage(from protocol.PublicKey, lane peer.Lane, paylo
 	case *forwardedOperations:
 		r.handleForwardedOperations(from, content.operations, nil)
 	case *vouchedOperations:
-		r.handleForwardedOperations(from, content.operations, content.keys)
+		r.handleForwardedOperations(from, content.operations, content.claims)
 	case *forgeryNotice:
 		r.vouchers.handleNotice(from)
 	case *checkpointRequest:

@@ -55,6 +55,7 @@ func (s *draftSender) announceInput(height protocol.BatchHeight, input *engine.B
 	parentDuration := r.policy.LastDuration()
 	r.gate.Loop.Post(func() {
 		r.runVotingTask(func() {
+			s.writer.SendsHints = r.options.Proposals.AreSignaturesSignificant(len(operations), parentDuration)
 			if encodedInput != nil && s.writer.SendLast(height, operations, encodedInput, s.evidence, s.sendPart) {
 				s.writer.StartHeight(height+1, operations)
 				return

@@ -32,7 +32,7 @@ func listSignatureChecks(requests []engine.Request) []protocol.SignatureCheck {
 	checks := make([]protocol.SignatureCheck, 0, len(requests))
 	for index := range requests {
 		if requests[index].Operation.Kind != protocol.OperationChangeCommittee {
-			checks = append(checks, newSignatureCheck(&requests[index]))
+			checks = append(checks, requests[index].NewSignatureCheck())
 		}
 	}
 	return checks
@@ -89,7 +89,7 @@ func (j *earlyJob) findCheck(check protocol.SignatureCheck) (early earlyCheck, f
 		return early, false
 	}
 	early, found = j.checks[check.Digest]
-	return early, found && early.group.checks[early.index] == check
+	return early, found && early.group.checks[early.index].IsSameCheck(&check)
 }
 
 // cancel accepts a nil receiver.

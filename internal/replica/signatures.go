@@ -88,6 +88,7 @@ func (s *signatureStage) verifyCommitteeChange(operation *protocol.Operation) er
 
 // verifyCheck is verifyRequests for the mempool's operations. It also validates the keys of those that are authorized.
 func (s *signatureStage) verifyCheck(check *mempool.Check) []error {
+	s.computeHints(check.Requests)
 	results := append(s.verifyAdmitted(check.Requests[:check.FirstSuspect]), s.verifyAdmitted(check.Requests[check.FirstSuspect:])...)
 	for index := range results {
 		if results[index] != nil {
@@ -98,6 +99,30 @@ func (s *signatureStage) verifyCheck(check *mempool.Check) []error {
 		}
 	}
 	return results
+}
+
+// computeHints fills the hints of requests that are zero. That takes the square roots which their checks then save.
+func (s *signatureStage) computeHints(requests []engine.Request) {
+	groupCount := (len(requests) + largeSignatureGroup - 1) / largeSignatureGroup
+	computeGroup := func(group int) {
+		var key protocol.PublicKey
+		var keyHint [protocol.HintBytes]byte
+		for _, request := range requests[group*len(requests)/groupCount : (group+1)*len(requests)/groupCount] {
+			if request.Hints == nil || *request.Hints != (protocol.SignatureHints{}) {
+				continue
+			}
+			if request.Key != key {
+				key, keyHint = request.Key, request.Key.ComputeHint()
+			}
+			commitmentHint := request.Operation.Signature.ComputeCommitmentHint()
+			copy(request.Hints[copy(request.Hints[:], commitmentHint[:]):], keyHint[:])
+		}
+	}
+	if groupCount == 1 {
+		computeGroup(0)
+	} else {
+		s.loop.RunParallel(groupCount, computeGroup)
+	}
 }
 
 // verifyAdmitted is verifyRequests, except that a committee change must first pass checkApprovals.
@@ -167,10 +192,6 @@ func (s *signatureStage) verifyInGroups(checks []protocol.SignatureCheck, groupS
 	return results
 }
 
-func newSignatureCheck(request *engine.Request) protocol.SignatureCheck {
-	return protocol.SignatureCheck{Key: request.Key, Digest: request.Digest, Signature: request.Operation.Signature}
-}
-
 // startLateJob runs outside the loop, after the execution. It starts to check the committee changes of
 // authorizations, and the owner signatures that isAssigned selects, except for those that the early job has or that isVerified reports.
 func (s *signatureStage) startLateJob(
@@ -186,7 +207,7 @@ func (s *signatureStage) startLateJob(
 			signatures.late.changes = append(signatures.late.changes, request.Operation)
 			continue
 		}
-		check := newSignatureCheck(request)
+		check := request.NewSignatureCheck()
 		early, isListed := signatures.early.findCheck(check)
 		if isListed {
 			signatures.listedCount++

@@ -9,6 +9,7 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica/mempool"
 )
 
 const wireVote = 2
@@ -38,7 +39,7 @@ func (n *testNode) receiveFalseVoucher(from *testNode, half protocol.Half) {
 		forged = n.cluster.newTransfer(0, 1, 0)
 	}
 	forged.Signature[0]++
-	message := vouchedOperations{[]protocol.PublicKey{ownerSigner.PublicKey()}, forwardedOperations{[]protocol.Operation{*forged}}}
+	message := vouchedOperations{[]mempool.Claim{{Key: ownerSigner.PublicKey()}}, forwardedOperations{[]protocol.Operation{*forged}}}
 	n.HandleMessage(from.self, peer.LaneReplica, encodeMessage(kindVouchedOperations, &message))
 }
 
@@ -141,11 +142,11 @@ func TestVersion4ClientWithInvalidSignaturesFailsNoRound(t *testing.T) {
 	require.Zero(t, leader.vouchers.forgeryTime)
 }
 
-func TestVouchedOperationsNeedOneKeyEach(t *testing.T) {
+func TestVouchedOperationsNeedOneClaimEach(t *testing.T) {
 	write := protocol.Operation{Chain: 1, Kind: protocol.OperationSetRecord, Key: []byte{1}, Value: []byte{1}}
-	for keyCount := range 3 {
-		message := vouchedOperations{make([]protocol.PublicKey, keyCount), forwardedOperations{[]protocol.Operation{write}}}
+	for claimCount := range 3 {
+		message := vouchedOperations{make([]mempool.Claim, claimCount), forwardedOperations{[]protocol.Operation{write}}}
 		_, err := decodeMessage(encodeMessage(kindVouchedOperations, &message))
-		require.Equal(t, keyCount == 1, err == nil, "%d keys: %v", keyCount, err)
+		require.Equal(t, claimCount == 1, err == nil, "%d claims: %v", claimCount, err)
 	}
 }

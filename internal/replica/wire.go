@@ -7,6 +7,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/replica/catchup"
+	"github.com/corvane-pay/cairn/internal/replica/mempool"
 )
 
 // Limits on the messages between replicas.
@@ -122,25 +123,22 @@ func (m *forwardedOperations) Decode(reader *codec.Reader) {
 	m.operations = codec.ReadList[protocol.Operation](reader, maxForwardedOperations)
 }
 
-// vouchedOperations adds the key with which its sender has checked each signature. Its recipient must implement protocol version 4.
+// vouchedOperations adds a claim to each operation. Its recipient must implement protocol version 4.
 type vouchedOperations struct {
-	keys []protocol.PublicKey
+	claims []mempool.Claim
 	forwardedOperations
 }
 
 func (m *vouchedOperations) AppendTo(buffer []byte) []byte {
-	buffer = codec.AppendCount(buffer, len(m.keys))
-	for index := range m.keys {
-		buffer = append(buffer, m.keys[index][:]...)
-	}
-	return m.forwardedOperations.AppendTo(buffer)
+	const typicalBytes = 224
+	return m.forwardedOperations.AppendTo(codec.AppendList(slices.Grow(buffer, typicalBytes*len(m.claims)), m.claims))
 }
 
 func (m *vouchedOperations) Decode(reader *codec.Reader) {
-	m.keys = codec.ReadListFunc(reader, maxForwardedOperations, func(key *protocol.PublicKey) { reader.ReadFixed(key[:]) })
+	m.claims = codec.ReadList[mempool.Claim](reader, maxForwardedOperations)
 	m.forwardedOperations.Decode(reader)
-	if len(m.keys) != len(m.operations) {
-		reader.Failf("%d forwarded operations have %d keys, expected one each", len(m.operations), len(m.keys))
+	if len(m.claims) != len(m.operations) {
+		reader.Failf("%d forwarded operations have %d claims, expected one each", len(m.operations), len(m.claims))
 	}
 }
 

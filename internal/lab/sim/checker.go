@@ -98,7 +98,7 @@ func (c *checker) observeMessage(message envelope) {
 		err = c.observeVote(message)
 	case kind == wireCommit && message.from.isHonest():
 		var certificate *protocol.Certificate
-		if certificate, err = codec.Decode[protocol.Certificate](message.payload[wireHeaderBytes:]); err == nil {
+		if certificate, err = decodeCommit(message.payload[wireHeaderBytes:]); err == nil {
 			c.observeCertified(&certificate.Header)
 		}
 	}

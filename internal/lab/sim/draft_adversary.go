@@ -65,7 +65,7 @@ func (a *adversary) rewriteAsDraft(message envelope, alterProposal func(*streamP
 	for index := range operations {
 		operations[index].Digest = operations[index].Operation.ComputeDigest(s.network.ID)
 	}
-	var writer drafts.Writer
+	writer := drafts.Writer{SendsHints: height%4 == 0} // They are zeros, and so wrong.
 	writer.StartHeight(height, make([]engine.Request, len(operations)))
 	writer.SendAhead(operations, sendPart)
 	writer.SendLast(height, operations, altered.shadow.AppendDraft(nil, &altered.header, altered.input), altered.evidence, sendPart)

@@ -50,7 +50,9 @@ func (a *adversary) isWithheldForPruningClaim(message envelope) bool {
 		if a.latestCommits == nil {
 			a.latestCommits = map[protocol.PartitionID][]byte{}
 		}
-		a.latestCommits[message.partition] = message.payload[wireHeaderBytes:]
+		if certificate, err := decodeCommit(message.payload[wireHeaderBytes:]); err == nil {
+			a.latestCommits[message.partition] = codec.Encode(certificate)
+		}
 	}
 	return message.to.isHonest() && (kind == wireCommit && !isVictim || (isProposing(kind) || kind == wireLock) && isVictim)
 }

@@ -42,6 +42,12 @@ func encodeConsensusMessage(kind byte, content codec.Encoder) []byte {
 	return content.AppendTo([]byte{wireVersion, kind})
 }
 
+func decodeCommit(content []byte) (*protocol.Certificate, error) {
+	certificate, reader := new(protocol.Certificate), codec.NewReader(content)
+	certificate.DecodeWithHints(reader)
+	return certificate, reader.Finish()
+}
+
 type proposal struct {
 	lock       *protocol.Certificate
 	header     protocol.Header

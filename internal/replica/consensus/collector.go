@@ -13,6 +13,8 @@ type collector struct {
 	// votes is in order of arrival. The first verifiedCount are verified.
 	votes         []protocol.Vote
 	verifiedCount int
+	// hints is indexed by member, and has the hint for the commitment of each verified vote.
+	hints [][protocol.HintBytes]byte
 	// senders includes members whose signature was invalid, so that each member
 	// can cause at most one failed verification.
 	senders protocol.MemberSet
@@ -61,9 +63,14 @@ func (c *collector) verifyVotes(
 ) bool {
 	unverified := c.votes[c.verifiedCount:]
 	checks := make([]protocol.SignatureCheck, len(unverified))
+	if c.hints == nil {
+		c.hints = make([][protocol.HintBytes]byte, len(keys))
+	}
 	for index := range unverified {
 		vote := &unverified[index]
-		checks[index] = protocol.SignatureCheck{Key: keys[vote.Member], Digest: computeDigest(vote), Signature: vote.Signature}
+		hint := &c.hints[vote.Member]
+		*hint = vote.Signature.ComputeCommitmentHint()
+		checks[index] = protocol.SignatureCheck{Key: keys[vote.Member], Digest: computeDigest(vote), Signature: vote.Signature, Hints: hint[:]}
 	}
 	allValid, valid := true, []bool(nil)
 	if len(checks) > 0 {
@@ -79,6 +86,15 @@ func (c *collector) verifyVotes(
 	return allValid
 }
 
+// listHints returns Certificate.VoteHints for votes, which are verified.
+func (c *collector) listHints(votes []protocol.Vote) []byte {
+	hints := make([]byte, 0, protocol.HintBytes*len(votes))
+	for _, vote := range votes {
+		hints = append(hints, c.hints[vote.Member][:]...)
+	}
+	return hints
+}
+
 // selectVotes returns a small subset of votes that satisfies areEnough, sorted by
 // member. The margin's extra votes matter only until the certificate is released;
 // in the certificate they would cost every verifier time.
@@ -90,6 +106,12 @@ func selectVotes(votes []protocol.Vote, quorum int, areEnough func([]protocol.Vo
 		count++
 	}
 	selected = selected[:count]
+	// The votes of the faster half may exceed what it needs.
+	for index := count - 2; index >= 0 && len(selected) > quorum; index-- {
+		if others := slices.Concat(selected[:index], selected[index+1:]); areEnough(others) {
+			selected = others
+		}
+	}
 	slices.SortFunc(selected, func(a, b protocol.Vote) int { return int(a.Member) - int(b.Member) })
 	return selected
 }

@@ -106,7 +106,7 @@ type ProposalOptions struct {
 	// batch ahead of its proposal. With 0 it never does. See docs/internals/consensus.md#signature-lists.
 	ListMinOperations int
 	// ListMaxDurationPerOperation is the duration of the previous batch, per operation of this one, up to which a
-	// leader sends that list. Beyond it the signatures are a negligible part, and the links may be the limit.
+	// leader sends that list, or hints in a draft. Beyond it the signatures are a negligible part, and the links may be the limit.
 	ListMaxDurationPerOperation time.Duration
 	// DraftMinItems is the number of operations, messages and acks from which a leader sends the input of a
 	// batch in place of its body. With 0 it never does. See docs/internals/consensus.md#drafts.

@@ -17,7 +17,7 @@ import (
 // The limits of the draft of one height.
 const (
 	MaxDraftParts = 8
-	MaxDraftBytes = 1 << 20
+	MaxDraftBytes = 1280 << 10
 )
 
 // messageCostBytes take as long to send as one more message. A tree saves a draft's leader those messages, because it needs no notices.

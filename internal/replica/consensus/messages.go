@@ -258,6 +258,10 @@ type lockMessage struct{ protocol.Certificate }
 
 func (*lockMessage) getKind() messageKind { return kindLock }
 
+func (l *lockMessage) AppendTo(buffer []byte) []byte { return l.AppendWithHints(buffer) }
+
+func (l *lockMessage) Decode(reader *codec.Reader) { l.DecodeWithHints(reader) }
+
 func (l *lockMessage) getPosition() Position {
 	return Position{Height: l.Header.Height, Round: l.Round}
 }
@@ -266,6 +270,10 @@ func (l *lockMessage) getPosition() Position {
 type commitMessage struct{ protocol.Certificate }
 
 func (*commitMessage) getKind() messageKind { return kindCommit }
+
+func (c *commitMessage) AppendTo(buffer []byte) []byte { return c.AppendWithHints(buffer) }
+
+func (c *commitMessage) Decode(reader *codec.Reader) { c.DecodeWithHints(reader) }
 
 // timeoutMessage states that its sender votes at no position up to position.
 type timeoutMessage struct {

@@ -96,8 +96,12 @@ func (m *Machine) SendSignatureList(now time.Time, checks []protocol.SignatureCh
 }
 
 func (o *ProposalOptions) isListUseful(operationCount int, parentDuration time.Duration) bool {
-	return o.ListMinOperations > 0 && operationCount >= o.ListMinOperations &&
-		parentDuration <= time.Duration(operationCount)*o.ListMaxDurationPerOperation
+	return o.ListMinOperations > 0 && operationCount >= o.ListMinOperations && o.AreSignaturesSignificant(operationCount, parentDuration)
+}
+
+// AreSignaturesSignificant reports whether cheaper or earlier checks of a batch are worth more bytes. Its parent took parentDuration.
+func (o *ProposalOptions) AreSignaturesSignificant(operationCount int, parentDuration time.Duration) bool {
+	return parentDuration <= time.Duration(operationCount)*o.ListMaxDurationPerOperation
 }
 
 // PenalizeSignatureList reports that the list of sender had an invalid signature, or mostly ones that the batch did not need.

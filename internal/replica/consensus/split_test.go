@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
 )
 
 func (c *cluster) isTipSplit() bool { return c.certified[c.certifiedHeight].Header.SplitsChecks }
@@ -82,4 +83,21 @@ func TestLeaderDoesNotSplitWhileChainIsUnavailable(t *testing.T) {
 	n.scheduleInput(0, func() { n.machine.SetUnavailableChains(c.now, []protocol.ChainID{7}) })
 	require.True(t, c.runBatches(3, time.Second))
 	require.False(t, c.isTipSplit())
+}
+
+func TestLockOmitsTheSurplusVotesOfTheFasterHalf(t *testing.T) {
+	committee := protocoltest.NewCommittee(40, 1).Record
+	var votes []protocol.Vote
+	for member := range protocol.MemberIndex(40) {
+		votes = append(votes, protocol.Vote{Member: member%20*2 + member/20})
+	}
+	areEnough := func(votes []protocol.Vote) bool {
+		lock := protocol.Certificate{Header: protocol.Header{SplitsChecks: true}, Phase: protocol.PhasePrepare, Votes: votes}
+		return lock.HasEnoughVotes(&committee)
+	}
+
+	selected := selectVotes(votes, committee.Quorum(), areEnough)
+
+	require.Len(t, selected, 2*(committee.FaultLimit()+1))
+	require.True(t, areEnough(selected))
 }

@@ -114,7 +114,11 @@ func (t *voteTally) buildCertificate(votes *collector, phase protocol.Phase, pro
 		}
 		return nil
 	}
-	return &hashedCertificate{Certificate: new(newCertificate(selected)), hash: proposal.hash}
+	certificate := newCertificate(selected)
+	if certificate.Header.HasVersion(protocol.Version4) {
+		certificate.VoteHints = votes.listHints(selected)
+	}
+	return &hashedCertificate{Certificate: &certificate, hash: proposal.hash}
 }
 
 // finishCollection returns the votes of a certificate, once, when c has verified

@@ -115,7 +115,7 @@ func TestDamagedDraftGivesAnErrorOrBoundedInput(t *testing.T) {
 
 func TestRunsCannotRepeatAnOperation(t *testing.T) {
 	const operationCount, runCount = 100, 2
-	content := codec.AppendCount(appendRequests(nil, newRequests(operationCount)), runCount)
+	content := codec.AppendCount(new(Writer).appendRequests(nil, newRequests(operationCount)), runCount)
 	for range runCount {
 		content = codec.AppendCount(codec.AppendCount(content, 0), operationCount)
 	}

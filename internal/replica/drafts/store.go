@@ -120,6 +120,16 @@ func (p *Part) decodeRequests() []engine.Request {
 		}
 		requests[index].Operation = operation
 	}
+	if reader.ReadBool() {
+		const hintBytes = len(protocol.SignatureHints{})
+		hints := reader.ReadRaw(hintBytes * len(requests))
+		if reader.Err() != nil {
+			return nil
+		}
+		for index := range requests {
+			requests[index].Hints = (*protocol.SignatureHints)(hints[hintBytes*index:])
+		}
+	}
 	p.requests = requests
 	return requests
 }
@@ -134,7 +144,8 @@ func (p *Part) ListChecks(network protocol.Hash, isAssigned func(protocol.Hash) 
 	}
 	for index, digest := range digests.Finish() {
 		if request := &requests[index]; request.Operation.Kind != protocol.OperationChangeCommittee && isAssigned(digest) {
-			checks = append(checks, protocol.SignatureCheck{Key: request.Key, Digest: digest, Signature: request.Operation.Signature})
+			checks = append(checks, request.NewSignatureCheck())
+			checks[len(checks)-1].Digest = digest
 		}
 	}
 	return checks

@@ -5,27 +5,35 @@
 package drafts
 
 import (
+	"cmp"
+
 	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/codec"
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
 )
 
-// Every part starts with a list of operations, each after the key that signs it. They are numbered through all parts.
+// Every part starts with a list of operations, each after the key that signs it, and then the hints of all or none of them.
+// The operations are numbered through all parts.
 // The last part continues with the runs of those numbers that the batch takes, the engine's other input, and the evidence.
 
 const (
 	// MaxOperations bounds the operations of one part, and those that a batch takes.
 	MaxOperations = 8192
 	// typicalOperationBytes only chooses the capacity of a buffer.
-	typicalOperationBytes = 160
+	typicalOperationBytes = 224
 )
+
+var missingHints protocol.SignatureHints
 
 // SendFunc sends a part, and reports whether it could.
 type SendFunc func(height protocol.BatchHeight, index int, content []byte, isLast bool) bool
 
 // Writer holds the operations that a leader has sent ahead for one height. The zero Writer has none.
 type Writer struct {
+	// SendsHints adds the hints of the operations to the following parts.
+	SendsHints bool
+
 	height    protocol.BatchHeight
 	partCount int
 	numbers   map[protocol.Hash]sentOperation
@@ -47,7 +55,7 @@ type run struct{ first, count int }
 
 // StartHeight begins the draft that follows a batch with the input offered.
 func (w *Writer) StartHeight(height protocol.BatchHeight, offered []engine.Request) {
-	*w = Writer{height: height, offered: offered}
+	*w = Writer{SendsHints: w.SendsHints, height: height, offered: offered}
 }
 
 // CountUnsent returns how many of waitingCount operations SendAhead could send for height. A draft runs ahead by at most the
@@ -77,7 +85,7 @@ func (w *Writer) SendAhead(waiting []engine.Request, send SendFunc) {
 			unsent = append(unsent, request)
 		}
 	}
-	if len(unsent) == 0 || !send(w.height, w.partCount, appendRequests(nil, unsent), false) {
+	if len(unsent) == 0 || !send(w.height, w.partCount, w.appendRequests(nil, unsent), false) {
 		w.offered = nil
 		return
 	}
@@ -90,7 +98,7 @@ func (w *Writer) SendAhead(waiting []engine.Request, send SendFunc) {
 // SendLast sends the part that completes the draft of height, and reports whether it could. input is the result of engine.Drafter.EncodeInput.
 func (w *Writer) SendLast(height protocol.BatchHeight, operations []engine.Request, input, evidence []byte, send SendFunc) bool {
 	if height != w.height {
-		*w = Writer{height: height}
+		*w = Writer{SendsHints: w.SendsHints, height: height}
 	}
 	var runs []run
 	unsent := make([]engine.Request, 0, max(len(operations)-len(w.numbers), 0))
@@ -106,7 +114,7 @@ func (w *Writer) SendLast(height protocol.BatchHeight, operations []engine.Reque
 		}
 	}
 	content := make([]byte, 0, len(unsent)*typicalOperationBytes+len(input)+len(evidence))
-	content = codec.AppendCount(appendRequests(content, unsent), len(runs))
+	content = codec.AppendCount(w.appendRequests(content, unsent), len(runs))
 	for _, taken := range runs {
 		content = codec.AppendCount(codec.AppendCount(content, taken.first), taken.count)
 	}
@@ -114,13 +122,17 @@ func (w *Writer) SendLast(height protocol.BatchHeight, operations []engine.Reque
 	return len(operations) <= MaxOperations && send(height, w.partCount, content, true)
 }
 
-func appendRequests(buffer []byte, requests []engine.Request) []byte {
+func (w *Writer) appendRequests(buffer []byte, requests []engine.Request) []byte {
 	if buffer == nil {
 		buffer = make([]byte, 0, len(requests)*typicalOperationBytes)
 	}
 	buffer = codec.AppendCount(buffer, len(requests))
 	for index := range requests {
 		buffer = requests[index].Operation.AppendTo(append(buffer, requests[index].Key[:]...))
+	}
+	buffer = codec.AppendBool(buffer, w.SendsHints)
+	for index := 0; w.SendsHints && index < len(requests); index++ {
+		buffer = append(buffer, cmp.Or(requests[index].Hints, &missingHints)[:]...)
 	}
 	return buffer
 }

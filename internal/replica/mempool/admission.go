@@ -20,25 +20,25 @@ func (p *Pool) Submit(operations []*protocol.Operation, done func(index int, res
 }
 
 // AddForwarded admits the operations of a peer, and retains copies of them. The pool must be open.
-// checkedKeys is empty, or has the key under which the peer vouches for the signature of each operation.
-func (p *Pool) AddForwarded(peer protocol.PublicKey, operations []protocol.Operation, checkedKeys ...protocol.PublicKey) {
+// claims is empty, or has one element for each operation.
+func (p *Pool) AddForwarded(peer protocol.PublicKey, operations []protocol.Operation, claims ...Claim) {
 	from := p.getSource(peer)
 	isRestricted := p.config.Now().Before(from.restrictedUntil)
 	for index := range operations {
 		if isRestricted && p.fillsRestrictedShare(from.usage) {
 			return
 		}
-		var checkedKey *protocol.PublicKey
-		if len(checkedKeys) > 0 {
-			checkedKey = &checkedKeys[index]
+		var claim *Claim
+		if len(claims) > 0 {
+			claim = &claims[index]
 		}
-		p.admitOperation(&operations[index], from, nil, checkedKey)
+		p.admitOperation(&operations[index], from, nil, claim)
 	}
 }
 
-// admitOperation queues operation for its signature check, unless its result is already known. checkedKey may be nil.
+// admitOperation queues operation for its signature check, unless its result is already known. claim may be nil.
 func (p *Pool) admitOperation(
-	operation *protocol.Operation, from *source, waiters []resultWaiter, checkedKey *protocol.PublicKey,
+	operation *protocol.Operation, from *source, waiters []resultWaiter, claim *Claim,
 ) (result Result, isDecided bool) {
 	if err := operation.ValidateFields(); err != nil {
 		return Result{Err: fmt.Errorf("%w: %w", ErrInvalidOperation, err)}, true
@@ -68,7 +68,12 @@ func (p *Pool) admitOperation(
 	}
 	offered := &entry{Request: request, share: share, source: from, waiters: waiters, arrivalTime: p.config.Now(), isExcess: isExcess}
 	offered.isOfSelfRoutingRelay = isSelfRoutingRelay(sender)
-	offered.hasVoucher = checkedKey != nil && *checkedKey == request.Key && operation.Kind == protocol.OperationTransfer
+	if p.header.HasVersion(protocol.Version4) {
+		offered.Hints = &offered.hints
+	}
+	if claim != nil && claim.Key == request.Key {
+		offered.hints, offered.hasVoucher = claim.Hints, operation.Kind == protocol.OperationTransfer
+	}
 	if err := p.checkAdmission(offered, sender, pending); err != nil {
 		return Result{Err: err}, true
 	}

@@ -12,7 +12,7 @@ const MaxSuspectRequests = 64
 
 // Check is a group of operations whose authorization, and then whose keys, the caller verifies.
 type Check struct {
-	// Requests may be read from any goroutine. It omits the vouched operations, and may be empty.
+	// Requests may be read from any goroutine. It omits the vouched operations, and may be empty. The caller may write their hints.
 	Requests []engine.Request
 	// FirstSuspect is the index from which the requests come from restricted peers. One invalid
 	// signature makes its whole group expensive, so the caller verifies those separately.

@@ -57,6 +57,8 @@ type chainUsage struct{ count, bytes, messageCount int }
 
 type entry struct {
 	engine.Request
+	// hints backs Request.Hints from protocol version 4 on. The caller of StartCheck fills it, unless a voucher has.
+	hints protocol.SignatureHints
 	share shareID
 	// source sent the first copy, and is charged for the entry.
 	source       *source

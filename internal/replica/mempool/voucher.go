@@ -5,12 +5,31 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/protocol/codec"
 )
 
 // A voucher is a peer that has checked the signature of a transfer, and names the key with which it did. The next proposer may
 // accept that claim in place of its own check. Such a vouched entry can only be proposed: it has no waiters, is never
 // forwarded, and is dropped when another member proposes, to which its voucher then sends it.
 // See docs/internals/consensus.md#vouchers.
+
+// Claim is what a voucher sends with an operation.
+type Claim struct {
+	// Key is the one with which it has checked the signature.
+	Key   protocol.PublicKey
+	Hints protocol.SignatureHints
+}
+
+// AppendTo implements codec.Encoder.
+func (c *Claim) AppendTo(buffer []byte) []byte {
+	return append(append(buffer, c.Key[:]...), c.Hints[:]...)
+}
+
+// Decode reads a value written by AppendTo.
+func (c *Claim) Decode(reader *codec.Reader) {
+	reader.ReadFixed(c.Key[:])
+	reader.ReadFixed(c.Hints[:])
+}
 
 // VouchedSignatures lists the owner signatures of a proposal that its leader has not checked.
 type VouchedSignatures struct {
@@ -56,8 +75,8 @@ func (p *Pool) ListVouched(selected []engine.Request) (vouched VouchedSignatures
 	for index := range selected {
 		request := &selected[index]
 		if found := p.verified[request.Digest]; found != nil && found.isVouched {
-			check := protocol.SignatureCheck{Key: request.Key, Digest: request.Digest, Signature: request.Operation.Signature}
-			vouched.Checks, vouched.Vouchers = append(vouched.Checks, check), append(vouched.Vouchers, found.source.peer)
+			vouched.Checks = append(vouched.Checks, request.NewSignatureCheck())
+			vouched.Vouchers = append(vouched.Vouchers, found.source.peer)
 		}
 	}
 	return vouched

@@ -39,7 +39,7 @@ func (p *testPool) listVouched() VouchedSignatures {
 
 func (p *testPool) addVouchedTransfer(t *testing.T) *protocol.Operation {
 	transfer := p.newTransfer(1, 1)
-	p.AddForwarded(testVoucher, []protocol.Operation{*transfer}, testOwner)
+	p.AddForwarded(testVoucher, []protocol.Operation{*transfer}, Claim{Key: testOwner})
 	require.Zero(t, p.runCheck(nil))
 	return transfer
 }
@@ -68,7 +68,7 @@ func TestOperationIsCheckedDespiteItsVoucher(t *testing.T) {
 			pool, _ := newLeaderPool(t)
 			operation, key := pool.newTransfer(1, 1), testOwner
 			alter(pool, operation, &key)
-			pool.AddForwarded(testVoucher, []protocol.Operation{*operation}, key)
+			pool.AddForwarded(testVoucher, []protocol.Operation{*operation}, Claim{Key: key})
 
 			require.Equal(t, 1, pool.runCheck(nil))
 			require.Equal(t, 1, pool.CountVerified())
@@ -81,12 +81,12 @@ func TestOnlyAnInvalidSignatureUnderTheNamedKeyEndsTheTrustInAVoucher(t *testing
 	for key, expectedCheckCount := range map[protocol.PublicKey]int{testOwner: 1, protocoltest.DeriveKey(2): 0} {
 		pool, _ := newLeaderPool(t)
 		pool.SetTrustsVouchers(false)
-		pool.AddForwarded(testVoucher, []protocol.Operation{*pool.newTransfer(1, 1)}, key)
+		pool.AddForwarded(testVoucher, []protocol.Operation{*pool.newTransfer(1, 1)}, Claim{Key: key})
 		pool.runCheck(ErrInvalidSignature)
 		pool.SetTrustsVouchers(true)
 		pool.config.Now = func() time.Time { return protocoltest.GenesisTime.Time().Add(2 * forwarderRestriction) }
 
-		pool.AddForwarded(testVoucher, []protocol.Operation{*pool.newTransfer(1, 1)}, testOwner)
+		pool.AddForwarded(testVoucher, []protocol.Operation{*pool.newTransfer(1, 1)}, Claim{Key: testOwner})
 
 		require.Equal(t, expectedCheckCount, pool.runCheck(nil))
 	}
@@ -98,7 +98,7 @@ func TestVouchedTransferIsNeverForwarded(t *testing.T) {
 	start := pool.config.Now()
 	pool.config.Now = func() time.Time { return start.Add(time.Minute) }
 	pool.Sweep(100, start, time.Second)
-	pool.AddForwarded(testVoucher, []protocol.Operation{*pool.newTransfer(2, 1)}, testOwner)
+	pool.AddForwarded(testVoucher, []protocol.Operation{*pool.newTransfer(2, 1)}, Claim{Key: testOwner})
 	require.Empty(t, pool.StartCheck(100).Requests)
 
 	pool.SetProposer(protocol.PublicKey{8}, nil)
@@ -128,7 +128,7 @@ func TestClientsCopyReplacesAVouchedTransfer(t *testing.T) {
 func TestTransferWithAWaitingClientIsChecked(t *testing.T) {
 	pool, _ := newLeaderPool(t)
 	transfer := pool.newTransfer(1, 1)
-	pool.AddForwarded(testVoucher, []protocol.Operation{*transfer}, testOwner)
+	pool.AddForwarded(testVoucher, []protocol.Operation{*transfer}, Claim{Key: testOwner})
 	var result Result
 	pool.Submit([]*protocol.Operation{transfer}, func(_ int, final Result) { result = final })
 
