@@ -15,6 +15,7 @@ from session import CHAIN_COUNT, GENESIS_BALANCE
 MAX_CURRENT_AGE_MS = 9000
 # A leader can raise a batch's timestamp a little above its clock.
 TIMESTAMP_TOLERANCE_MS = 100
+LARGE_BATCH_OPERATIONS = 16
 BALANCE_FIELDS = ("balance", "held", "status", "height", "batchHeight")
 
 
@@ -44,6 +45,7 @@ def check_certificates(record, _ledger, counts):
             if batch["hash"] != batch["header_hash"] or len(voters) < len(keys) - (len(keys) - 1) // 3:
                 yield f"{name} has no valid certificate"
             counts["certificates"] += 1
+            counts["large batches"] += sum(len(block["operations"]) for block in batch["blocks"]) >= LARGE_BATCH_OPERATIONS
 
 
 def check_execution(_record, ledger, counts):

@@ -180,7 +180,12 @@ def list_falsifications(record):
                 (entry["message"] for response in select_responses("ListOutbox") for entry in response["entries"]),
                 lambda message: {"amount": message["amount"] + 1},
             ),
-            ("an outbox without its undelivered messages", listings.check_outboxes, select_held_outboxes(), lambda _: {"entries": []}),
+            (
+                "an outbox without its undelivered messages",
+                listings.check_outboxes,
+                select_held_outboxes(),
+                lambda _: {"entries": [], "hasMore": False},
+            ),
             (
                 "a lost record",
                 listings.check_records,

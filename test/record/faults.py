@@ -37,6 +37,7 @@ NETWORK_FAULTS = (
     "corrupt_snapshots",
     "wipe_archive",
     "stop_chain_on_quorum",
+    "congest_chain",
     "replace_validator",
     "reshard",
 )
@@ -221,19 +222,46 @@ class Faults:
     def slow_disk(self, generator, index):
         self.inject_file_system_faults(generator, index, {"latency_ns": generator.choice((30, 300, 2000)) * 10**6})
 
-    def stop_chain_on_quorum(self, generator, indexes):
-        """Stop one chain on more than f validators, so that its messages are parked. Another may restore them."""
-        chain, stopped_indexes = generator.choice((*RELAYS, *STABLE_CHAINS[:3])), indexes[: self.fault_limit + 1]
+    @contextlib.contextmanager
+    def park_messages(self, generator, indexes, chain):
+        """Keep chain stopped on more than f validators during the block, so that its messages are parked."""
+        stopped_indexes = indexes[: self.fault_limit + 1]
         self.apply_fault("fail-writes", stopped_indexes, f"--chain={chain}")
         with contextlib.ExitStack() as outages:
             for index in stopped_indexes:
                 outages.enter_context(self.record_outage(index, chain))
             self.apply_fault("fail-writes", stopped_indexes, "--probability=0")
+            yield
+        for index in stopped_indexes:
+            self.restart_validator(generator, index)
+
+    def stop_chain_on_quorum(self, generator, indexes):
+        with self.park_messages(generator, indexes, generator.choice((*RELAYS, *STABLE_CHAINS[:3]))):
             self.session.wait_for_batches(30)
             if generator.random() < 0.5:
                 self.wipe(generator, indexes[-1])
-        for index in stopped_indexes:
-            self.restart_validator(generator, index)
+
+    def congest_chain(self, generator, indexes):
+        """Send payrolls to a stopped chain until payments to it are refused. Others must still be credited, and a joiner restores its inbox."""
+        chain, attempts = generator.choice(STABLE_CHAINS[:3]), self.session.record["attempts"]
+
+        def has_new_result(start, is_expected):
+            return any(is_expected(attempt["result"]) for attempt in attempts[start:])
+
+        def send_payroll():
+            self.workload.add_payroll(generator.choice(STABLE_CHAINS[6:]), chain, generator.choice((None, *RELAYS)))
+            self.session.wait_for_batches(5)
+            return has_new_result(start, lambda result: result.get("error", {}).get("reason") == "ERROR_REASON_BACKPRESSURE")
+
+        with self.park_messages(generator, indexes, chain):
+            start = len(attempts)
+            self.session.wait_until(f"the congestion of chain {chain}", send_payroll)
+            start = len(attempts)
+            self.session.wait_until(
+                "a credit beside the congestion", lambda: has_new_result(start, lambda result: result.get("status") == "STATUS_CREDITED")
+            )
+            self.session.wait_for_batches(20)
+            self.wipe(generator, indexes[-1])
 
     def kill_all(self, generator, indexes):
         self.session.run_command("localnet", "fault", "kill", "--all")

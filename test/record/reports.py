@@ -43,8 +43,8 @@ def collect_closing(session, name, time_ms, *flags):
 def collect_reports(session, workload):
     generator = session.create_random("reports")
     collect_receipts(session, workload, generator)
-    batches = session.record["batches"][0]
-    first_ms, second_ms = sorted(batch["timestampMs"] for batch in generator.sample(batches[:-1], 2))
+    timestamps_ms = sorted({batch["timestampMs"] for batch in session.record["batches"][0]})
+    first_ms, second_ms = sorted(generator.sample(timestamps_ms[:-1], 2))
     first_closing = collect_closing(session, "first", first_ms)
     collect_closing(session, "continued", second_ms, "--since", first_closing)
     collect_closing(session, "independent", second_ms)
@@ -70,7 +70,7 @@ def find_closing_errors(record, ledger, closing):
         yield f"the balances of chains {wrong_chains} are wrong"
     restrictions = {int(chain): (status.upper(), int(held)) for chain, status, held in closing["restrictions"]}
     for chain, state in states.items():
-        expected = state.status, state.advance_time(closing["time_ms"]).compute_held_amount()
+        expected = state.status, state.advance_time(closing["time_ms"] - 1).compute_held_amount()
         if (actual := restrictions.get(chain, ("ACTIVE", 0))) != expected:
             yield f"chain {chain} has the status and held amount {actual}, expected {expected}"
 

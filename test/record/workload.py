@@ -12,6 +12,8 @@ from session import CHAIN_COUNT, GENESIS_BALANCE, OPERATION_TTL_SECONDS, RELAYS,
 STABLE_CHAINS = range(3, 40)
 CONTROLLED_CHAINS = range(40, CHAIN_COUNT)
 FIRST_OPENED_CHAIN = 1000
+BURST_SIZE = 120
+PAYROLL_LEG_COUNT = 4000
 SUBMITTER_COUNT = 32
 MAX_SUBMISSIONS_PER_CALL = 8
 MAX_DUE_SUBMISSION_DELAY_SECONDS = 2
@@ -44,6 +46,7 @@ class Workload:
     def generate_operations(self):
         basic_mix = {
             self.add_transfer: 50,
+            self.add_burst: 0.15,
             self.add_conflicting_transfers: 2,
             self.add_expiring_transfer: 2,
             self.add_forgery: 1,
@@ -97,6 +100,16 @@ class Workload:
     def add_transfer(self, operation_id=None, chain=None, signer=None):
         chain = chain or self.select_chain()
         return self.add_operation(chain, "TRANSFER", signer, operation_id=operation_id, legs=self.create_legs(chain))
+
+    def add_burst(self):
+        """Only a batch with many operations has split signature checks or a draft."""
+        for _ in range(BURST_SIZE):
+            self.add_transfer()
+
+    def add_payroll(self, payer, recipient, via):
+        leg = {"recipient": recipient, "amount": 1} | ({"via": via} if via else {})
+        legs = [leg | {"reference": formats.encode_base64(b"leg %d" % index)} for index in range(PAYROLL_LEG_COUNT)]
+        return self.add_operation(payer, "TRANSFER", legs=legs)
 
     def add_conflicting_transfers(self):
         first = self.add_transfer()
