@@ -39,6 +39,12 @@ The list comes from the project's brief and from the manual at 74463205. Its aut
 | `WatchChain`, `WatchChains` and `StreamBatches` skip nothing, and a token resumes them on any node. | api | Record `watches`, `certificates`. Each stream changes its node every 0 to 6 s. |
 | `GetPayment`, credit queries, `GetBlock`, statements and searches by reference agree with the blocks. | api, statements | Record `lookups` |
 | With a quorum, payments settle and every node becomes ready by itself, also after a restart of all. | guarantees | Record `progress`: within 120 s after each fault |
+| A restored validator lists every undelivered message, and an outbox has no other. | guarantees | Record `outboxes`, while delivery is held across a wipe of every validator |
+| Listings of records and the events of statements agree with the blocks. Restores keep the records of genesis. | api, statements | Record `records`, `events` |
+| Each reason has its documented effect. An outcome stays for its retention, and a stale node denies no chain. | api | Record `errors` |
+| A congested chain gets new payments refused, loses no message, and blocks no other chain. | api | `congest_chain` sends payrolls to a stopped chain until `BACKPRESSURE`, and wipes a validator meanwhile. |
+| A rollback of every validator beside current archives needs no governance, and a resume statement after a wipe of all keeps the archives' batches. | guarantees | `roll_back_all` and `wipe_all_and_resume`, at an instant at which the archives have every batch |
+| Receipts verify offline. Closings have the balances and restrictions of their time, and a continued one equals one from genesis. `archive verify` passes. | payments, closing | Record `reports`, after the faults |
 | Committee changes and moves of partitions lose nothing. | committee | Every record check, with `replace_validator` and `reshard` |
 | The upgrade to version 4 keeps balances, records, blocks, cursors and retries, also if nodes fail during it. | upgrade | Every record check with `--upgrade`, which starts a fault within a second of the change |
 
@@ -47,17 +53,20 @@ The list comes from the project's brief and from the manual at 74463205. Its aut
 | Promises | Their tests |
 |---|---|
 | Byzantine members, leader terms and clock steps | The simulator |
-| The Go client's verification and failover, `SubmitStream`, and receipts | `test/promises`, `test/answers`, `test/clientapi` |
+| The Go client's verification and failover, and `SubmitStream` | `test/promises`, `test/answers`, `test/clientapi` |
 | The preimages of state hashes and accumulators | The audit, which ends each recorded run |
-| History stores, disaster recovery and resume statements | `test/archive`, `test/operations`, `test/promises` |
-| Access control, quotas, rate limits and congestion | `test/access`, `test/clientapi`, the simulator |
+| Recoveries that discard batches, and rebuilds from a history store | `test/archive`, `test/operations`, `test/promises` |
+| Access control, quotas and rate limits | `test/access`, `test/clientapi`, the simulator |
 | Data of earlier releases | `test/upgrade` |
 | Unsynced writes: a killed process keeps its page cache | The simulator, and the power loss below |
 
 ## The checker
 
 The checker of version 3 was one script of 2,800 lines that needed four packages. Its model had channels and no account rules, so it was written anew, in
-ten files that need only `cryptography`. Its TCP proxies were not ported: links are cut, and never slow.
+files that need only `cryptography`. Its TCP proxies were not ported: links are cut, and never slow.
+
+A second model compared this list with the manual at 896094bf, and added the six rows from outboxes to receipts. It also found that the load had about six operations per batch,
+below the 16 at which voters split their signature checks, so the load now has bursts of 120 transfers.
 
 ## Runs
 
@@ -89,7 +98,7 @@ validator, once in 36 runs. `stop_after_rejoin` makes it certain, and is in the 
 
 ### Can it fail?
 
-`--falsify` alters the record in 32 ways, and requires that the responsible check rejects each. `make mutations MUTATIONS=record_of` compiles nine bugs into the product, and the short test detects each.
+`--falsify` alters the record in 40 ways, and requires that the responsible check rejects each. `make mutations MUTATIONS=record_of` compiles nine bugs into the product, and the short test detects each.
 Other deliberate bugs were tried once:
 
 | Bug | Result |
@@ -104,7 +113,7 @@ The short test waits until the record has a candidate for every falsification.
 
 ## The three failures
 
-Forty VMs of 4 cores, 250,000 chains in 6 partitions, 2 GB of records, commit 64ad2619, and one run each. The scripts ran on one further machine, used the commands and the supervisors' control port, and ended with an audit from state, which passed.
+Forty VMs of 4 cores, 250,000 chains in 6 partitions, 2 GB of records, commit 64ad2619, and one run each. [The scripts](../test/measurements/failures) ran on one further machine, used the commands and the supervisors' control port, and ended with an audit from state, which passed.
 
 | Failure | Method | Result |
 |---|---|---|
