@@ -47,7 +47,7 @@ func (c *Config) VerifyResponse(response *Response, ancestors HeaderChain, defer
 		} else if ancestors.HasHeight(height) {
 			return nil, fmt.Errorf("%w: fetched batch %d is not an ancestor of batch %d", protocol.ErrInvalidCertificate, height, ancestors.Anchor.Height)
 		}
-		if c.Archive || index == len(certificates)-1 {
+		if index == len(certificates)-1 || c.Archive && c.Verifier.IsBeforeTrustRoot(header.Epoch) {
 			if err := c.Verifier.VerifyOldCertificates(unverified); err != nil {
 				return nil, err
 			}

@@ -52,10 +52,12 @@ func TestEveryFetchedBatchOutsideTheTailNeedsItsOwnVotes(t *testing.T) {
 	forgeVote := func(certificate *protocol.Certificate) {
 		certificate.Votes[1].Signature = certificate.Votes[0].Signature
 	}
-	require.NoError(t, verifyAltered(0, nil))
-	for height := protocol.BatchHeight(10); height <= 13; height++ {
-		require.ErrorIs(t, verifyAltered(height, removeVotes), protocol.ErrInvalidCertificate, height)
-		require.ErrorIs(t, verifyAltered(height, forgeVote), protocol.ErrInvalidCertificate, height)
+	for _, config.Archive = range []bool{true, false} {
+		require.NoError(t, verifyAltered(0, nil))
+		for height := protocol.BatchHeight(10); height <= 13; height++ {
+			require.ErrorIs(t, verifyAltered(height, removeVotes), protocol.ErrInvalidCertificate, height)
+			require.ErrorIs(t, verifyAltered(height, forgeVote), protocol.ErrInvalidCertificate, height)
+		}
 	}
 
 	pivot = &protocol.Header{Height: 12}
