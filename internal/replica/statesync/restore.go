@@ -125,9 +125,19 @@ func (s *Service) handleOffer(from protocol.PublicKey, offered *offer) {
 			s.progress.SourceCount = len(d.ListSources())
 		}
 	}
-	if attempt := s.restore; attempt.transfer == nil && !attempt.isRetry && len(attempt.responders) >= len(s.config.Sender.ListPeers()) {
+	if attempt := s.restore; attempt.transfer == nil && !attempt.isRetry && attempt.hasEnoughOffers(len(s.config.Sender.ListPeers())) {
 		s.choosePivot(attempt)
 	}
+}
+
+// hasEnoughOffers reports that all peers have answered, or that more than two thirds hold the newest pivot, which the others cannot outrank.
+// The download of earlier versions is frozen, and waits for all.
+func (r *restore) hasEnoughOffers(peerCount int) bool {
+	if len(r.responders) >= peerCount || len(r.candidates) == 0 {
+		return len(r.responders) >= peerCount
+	}
+	newest := slices.MaxFunc(r.candidates, func(a, b *candidate) int { return cmp.Compare(a.header.Height, b.header.Height) })
+	return newest.header.HasVersion(protocol.Version4) && 3*len(newest.sources) > 2*peerCount
 }
 
 func (r *restore) addCandidate(from protocol.PublicKey, pivot *protocol.Certificate) {
