@@ -222,7 +222,39 @@ func (l *Lease) ScrubPiece(index int) (damaged []manifest.Leaf, err error) {
 }
 
 // ReadSegments returns consecutive segments of the outcome log from first on and below end: at least one.
-func (l *Lease) ReadSegments(first, end uint64) ([][]byte, error) {
+func (l *Lease) ReadSegments(first, end uint64) (result [][]byte, err error) {
+	number, segments, err := l.findSegmentRun(first, end)
+	if err != nil {
+		return nil, err
+	}
+	totalBytes := 0
+	for _, stored := range segments {
+		totalBytes += int(stored.data.length)
+	}
+	memory := make([]byte, 0, totalBytes)
+	err = l.visitSegmentRun(number, segments, func(data []byte) bool {
+		memory = append(memory, data...)
+		result = append(result, slices.Clip(memory[len(memory)-len(data):]))
+		return true
+	})
+	if result == nil {
+		return nil, err
+	}
+	return result, nil
+}
+
+// VisitSegments is ReadSegments without a copy. It calls visit, which must not retain data, until that returns false.
+// It fails at the first segment that it cannot read.
+func (l *Lease) VisitSegments(first, end uint64, visit func(data []byte) bool) error {
+	number, segments, err := l.findSegmentRun(first, end)
+	if err != nil {
+		return err
+	}
+	return l.visitSegmentRun(number, segments, visit)
+}
+
+// findSegmentRun returns the latest table that has the segment first, and its consecutive segments from there up to end.
+func (l *Lease) findSegmentRun(first, end uint64) (fileNumber, []segment, error) {
 	compareSegment := func(s segment, number uint64) int { return cmp.Compare(s.number, number) }
 	cause := storage.ErrNotFound
 	for _, t := range slices.Backward(l.segmentTables) {
@@ -230,35 +262,38 @@ func (l *Lease) ReadSegments(first, end uint64) ([][]byte, error) {
 			continue
 		}
 		if index, found := slices.BinarySearchFunc(t.segments, first, compareSegment); found {
-			return l.readSegmentRun(t.number, t.segments[index:], end)
+			return t.number, t.segments[index:][:countSegmentRun(t.segments[index:], end)], nil
 		}
 		if len(t.lostRanges) > 0 {
 			cause = storage.ErrCorrupt
 		}
 	}
-	return nil, fmt.Errorf("%w: outcome segment %d", cause, first)
+	return 0, nil, fmt.Errorf("%w: outcome segment %d", cause, first)
 }
 
-func (l *Lease) readSegmentRun(number fileNumber, segments []segment, end uint64) (result [][]byte, err error) {
-	count, totalBytes := 1, int(segments[0].data.length)
+// countSegmentRun returns the number of leading segments that are consecutive and below end, which is at least 1.
+func countSegmentRun(segments []segment, end uint64) int {
+	count := 1
 	for count < len(segments) && segments[count].number < end && segments[count].number == segments[count-1].number+1 {
-		totalBytes += int(segments[count].data.length)
 		count++
 	}
+	return count
+}
+
+// visitSegmentRun calls visit for segments of a table, until it returns false.
+func (l *Lease) visitSegmentRun(number fileNumber, segments []segment, visit func(data []byte) bool) error {
 	reader := tableReader{files: l.files, number: number}
 	defer reader.closeFile()
 	var w window
 	defer w.releaseMemory()
-	memory := make([]byte, 0, totalBytes)
-	for segments = segments[:count]; len(segments) > 0; segments = segments[1:] {
+	for ; len(segments) > 0; segments = segments[1:] {
 		data, err := reader.readExtent(&w, segments[0].data, len(segments), func(index int) extent { return segments[index].data })
-		if err != nil && result == nil {
-			return nil, fmt.Errorf("read outcome segment %d: %w", segments[0].number, err)
-		} else if err != nil {
+		if err != nil {
+			return fmt.Errorf("read outcome segment %d: %w", segments[0].number, err)
+		}
+		if !visit(data) {
 			break
 		}
-		memory = append(memory, data...)
-		result = append(result, slices.Clip(memory[len(memory)-len(data):]))
 	}
-	return result, nil
+	return nil
 }

@@ -17,9 +17,9 @@ import (
 // ErrInvalidData reports an outline or a piece that does not match the certified state.
 var ErrInvalidData = errors.New("invalid outcome log data")
 
-// pieceSegments is the number of segments in a full piece: about 1 MiB at 300 payments per batch.
-// Peers must agree on it, but no hash depends on it.
-const pieceSegments = 64
+// pieceSegments is the number of segments in a full piece: about 2 MiB at 130 payments per batch, like the other units
+// of a download. Peers must agree on it, but no hash depends on it.
+const pieceSegments = 256
 
 // indexBatchEntries is the number of outcomes that a Loader decodes before it indexes them: several buckets
 // of a busy partition, so that most tables are allocated once, at their final size.

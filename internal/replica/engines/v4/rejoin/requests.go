@@ -94,7 +94,7 @@ func (d *download) takeUnit(queue *[]*unit, now time.Time) (taken *unit, chosen 
 	}
 	usualHolder := chooseSource(holders, new(unit), offset, true)
 	idle, mayExceedShare := d.swarm.chooseIdleSource(holders, offset, now), d.swarm.mayExceedShare(now)
-	bestIndex, bestPriority := 0, priorityOtherShare+1
+	bestIndex, bestPriority := 0, priorityFromLagging+1
 	for step := 0; step < len(*queue) && bestPriority > priorityOwnShare; step++ {
 		index := (start + step) % len(*queue)
 		queued, holder := (*queue)[index], usualHolder
@@ -209,7 +209,7 @@ func (d *download) continueRequest(pending *pendingRequest, answer []byte) bool 
 func splitSegments(answer []byte, maxCount uint64) (segments [][]byte) {
 	reader := codec.NewReader(answer)
 	for reader.Remaining() > 0 && uint64(len(segments)) < maxCount {
-		segments = append(segments, reader.ReadBytes(len(answer)))
+		segments = append(segments, readFramed(reader))
 	}
 	if reader.Finish() != nil {
 		return nil

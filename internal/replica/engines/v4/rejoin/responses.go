@@ -21,6 +21,7 @@ func (d *download) handleResponse(from protocol.PublicKey, message *response, pa
 	config, pending, now := &d.service.config, d.requests[index], d.readClock()
 	answered := pending.unit
 	pending.source.isSilent, pending.source.hasDroppedPivot = false, !message.holdsPivot
+	pending.source.recordLag(config.Budget.EstimateLead(message.downloadedBytes, now), now)
 	// An empty response counts as lacking the first item, so that a source cannot stall the unit.
 	answers := append(message.answers, nil)[:max(min(len(message.answers), len(answered.items)), 1)]
 	if !answered.isAnswered && d.continueRequest(pending, answers[0]) {

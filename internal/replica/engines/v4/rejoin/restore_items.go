@@ -90,7 +90,7 @@ func (r *restore) loadLocalItems(items []item) outcome {
 	if local.kind == itemPiece {
 		local.index = uint64(r.findLocalPiece(&r.header.outline.Pieces[local.index]))
 	}
-	if answer, err := appendSaved(nil, r.local, &local, nil); err == nil {
+	if answer, err := appendSaved(nil, r.service.getParameters(), r.local, &local, nil); err == nil {
 		if result := r.storeAnswers(items, [][]byte{answer}, 0); result.failures[0] == nil {
 			return result
 		}
@@ -158,10 +158,13 @@ func (r *restore) storePiece(index int, answer []byte, result *outcome) error {
 }
 
 func (r *restore) storeOutcomes(requested *item, answer []byte, result *outcome) error {
-	// The log keeps these bytes, and the transport's buffer can be twice as large.
-	segments := splitSegments(slices.Clone(answer), requested.end-requested.index)
-	if segments == nil {
+	packed := splitSegments(answer, requested.end-requested.index)
+	if packed == nil {
 		return fmt.Errorf("%w: the segments are malformed", outcomes.ErrInvalidData)
+	}
+	segments, err := outcomes.Unpack(r.service.getParameters(), packed)
+	if err != nil {
+		return err
 	}
 	all := r.loader.OutcomePieces
 	pieceIndex := sort.Search(len(all), func(index int) bool { return all[index].Start >= requested.index })
@@ -195,16 +198,19 @@ func (r *restore) appendReceived(buffer []byte, requested *item) ([]byte, error)
 	case requested.kind == itemPiece && requested.index < uint64(len(header.outline.Pieces)):
 		return files.ReadPiece(buffer, &header.outline.Pieces[requested.index])
 	case requested.kind == itemOutcomes:
-		return appendSegments(buffer, requested, r.readSegments)
+		return appendSegments(buffer, r.service.getParameters(), requested, r.visitSegment)
 	}
 	return nil, errNotServed
 }
 
-func (r *restore) readSegments(first, _ uint64) ([][]byte, error) {
+// visitSegment is a segmentVisitor.
+func (r *restore) visitSegment(first, _ uint64, visit func([]byte) bool) error {
 	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if segment := r.segments[first]; segment != nil {
-		return [][]byte{segment}, nil
+	segment := r.segments[first]
+	r.mutex.Unlock()
+	if segment == nil {
+		return errNotServed
 	}
-	return nil, errNotServed
+	visit(segment)
+	return nil
 }

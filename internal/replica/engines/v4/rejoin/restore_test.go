@@ -11,6 +11,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/fault"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/manifest"
+	"github.com/corvane-pay/cairn/internal/ledger/v4/outcomes"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/partition"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/replica/engines/v4/durable"
@@ -254,7 +255,7 @@ func TestOutcomePieceAboveOneResponseIsContinued(t *testing.T) {
 	joiner := network.addNode(newMemoryDisk())
 	source := network.addNode(newMemoryDisk())
 	source.bytesPerSecond, joiner.bytesPerSecond = 1<<30, 1<<30
-	source.services[0].restore = &restore{attempt: newAttempt(network), header: new(savepointHeader), segments: map[uint64][]byte{}}
+	source.services[0].restore = &restore{service: source.services[0], attempt: newAttempt(network), header: new(savepointHeader), segments: map[uint64][]byte{}}
 	for index, segment := range segments {
 		source.services[0].restore.segments[uint64(10+index)] = segment
 	}
@@ -263,7 +264,9 @@ func TestOutcomePieceAboveOneResponseIsContinued(t *testing.T) {
 	d.progress = new(engine.RestoreProgress)
 	d.addUnits([]*unit{newUnit(item{kind: itemOutcomes, index: 10, end: 14})})
 	require.True(t, network.scheduler.RunUntil(time.Second, func() bool { return received.isFinished }))
-	require.True(t, slices.EqualFunc(segments, splitSegments(received.answer, 4), slices.Equal))
+	unpacked, err := outcomes.Unpack(joiner.services[0].getParameters(), splitSegments(received.answer, 4))
+	require.NoError(t, err)
+	require.True(t, slices.EqualFunc(segments, unpacked, slices.Equal))
 	joiner.requireIdleBudget()
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/corvane-pay/cairn/internal/ledger/v4/outcomes"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/pieces"
 	"github.com/corvane-pay/cairn/internal/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
@@ -31,7 +32,7 @@ func (s *Service) handleRequest(from protocol.PublicKey, encoded []byte) error {
 		if err != nil {
 			return nil, err
 		}
-		reader := &itemReader{store: s.config.Store}
+		reader := &itemReader{store: s.config.Store, parameters: s.getParameters(), downloadedBytes: s.countDownloadedBytes()}
 		if leased := s.pivots.RenewLease(from, message.height); leased != nil {
 			reader.pivot = &leased.Certificate.Header
 		}
@@ -49,8 +50,11 @@ func (s *Service) handleRequest(from protocol.PublicKey, encoded []byte) error {
 
 // itemReader answers one request. It runs outside the loop.
 type itemReader struct {
-	store    *durable.Store
-	withheld []protocol.ChainID
+	store      *durable.Store
+	parameters *protocol.Parameters
+	withheld   []protocol.ChainID
+	// downloadedBytes is that of the response.
+	downloadedBytes uint64
 	// pivot is the requested savepoint if the store has it. joiner is the node's own restore of it, if any.
 	pivot  *protocol.Header
 	joiner *restore
@@ -87,6 +91,7 @@ func (r *itemReader) encodeResponse(message *request, usualBytes int) []byte {
 	}
 	payload := append(peer.NewSnapshotPayload(r.estimateBytes(message.items, usualBytes)), kindResponse)
 	payload = codec.AppendBool(codec.AppendUvarint(payload, message.id), r.lease != nil || r.joiner != nil)
+	payload = codec.AppendUvarint(payload, r.downloadedBytes)
 	switch items := message.items; {
 	case len(items) == 0:
 	case items[0].isMapItem():
@@ -130,11 +135,13 @@ func (r *itemReader) appendAnswer(buffer []byte, requested *item) ([]byte, error
 	if r.lease == nil {
 		return nil, errNotServed
 	}
-	return appendSaved(buffer, r.lease, requested, r.isWithheld)
+	return appendSaved(buffer, r.parameters, r.lease, requested, r.isWithheld)
 }
 
 // appendSaved appends the answer for an item that belongs to the whole savepoint of lease.
-func appendSaved(buffer []byte, lease *savepoint.Lease, requested *item, isWithheld func(protocol.ChainID) bool) ([]byte, error) {
+func appendSaved(
+	buffer []byte, parameters *protocol.Parameters, lease *savepoint.Lease, requested *item, isWithheld func(protocol.ChainID) bool,
+) ([]byte, error) {
 	switch requested.kind {
 	case itemHeader:
 		return codec.AppendBytes(codec.AppendBytes(buffer, lease.OutlineProof), lease.Record), nil
@@ -143,28 +150,27 @@ func appendSaved(buffer []byte, lease *savepoint.Lease, requested *item, isWithh
 	case itemLeaves:
 		return lease.ReadLeaves(buffer, int(requested.index))
 	case itemOutcomes:
-		return appendSegments(buffer, requested, lease.ReadSegments)
+		return appendSegments(buffer, parameters, requested, lease.VisitSegments)
 	default:
 		return nil, errNotServed
 	}
 }
 
-// appendSegments appends the answer for an item of itemOutcomes. readSegments is like Lease.ReadSegments.
-func appendSegments(buffer []byte, requested *item, readSegments func(first, end uint64) ([][]byte, error)) ([]byte, error) {
-	// A read of this many segments exceeds a response only with batches of unusual size.
-	const segmentsPerRead = 16
-	start := len(buffer)
-	for next := requested.index; next < requested.end; {
-		segments, err := readSegments(next, min(next+segmentsPerRead, requested.end))
-		if err != nil {
+// segmentVisitor is like Lease.VisitSegments.
+type segmentVisitor func(first, end uint64, visit func(segment []byte) bool) error
+
+// appendSegments appends the answer for an item of itemOutcomes: its packed segments, each with its length.
+func appendSegments(buffer []byte, parameters *protocol.Parameters, requested *item, visitSegments segmentVisitor) ([]byte, error) {
+	next, fullBytes := requested.index, len(buffer)+fullResponseBytes
+	appendSegment := func(segment []byte) bool {
+		buffer = appendFramed(buffer, func(buffer []byte) ([]byte, error) { return outcomes.AppendPacked(buffer, parameters, segment), nil })
+		next++
+		return len(buffer) < fullBytes
+	}
+	for next < requested.end && len(buffer) < fullBytes {
+		if err := visitSegments(next, requested.end, appendSegment); err != nil {
 			return nil, err
 		}
-		for _, segment := range segments {
-			if buffer = codec.AppendBytes(buffer, segment); len(buffer)-start >= fullResponseBytes {
-				return buffer, nil
-			}
-		}
-		next += uint64(len(segments))
 	}
 	return buffer, nil
 }

@@ -105,6 +105,14 @@ func (s *Service) HandleMessage(from protocol.PublicKey, payload []byte) error {
 	return s.pivots.HandleMessage(from, payload)
 }
 
+func (s *Service) getParameters() *protocol.Parameters {
+	return &s.config.Verifier.Network().Parameters
+}
+
+func (s *Service) countDownloadedBytes() uint64 {
+	return s.config.Budget.CountDownloadedBytes(s.config.Loop.Now())
+}
+
 func (s *Service) sendPayload(to protocol.PublicKey, payload []byte) {
 	if !s.isClosed {
 		s.config.Sender.Send(to, s.config.Partition, peer.LaneSnapshots, payload)

@@ -16,6 +16,10 @@ const (
 	minRankedResponseTime = 50 * time.Millisecond
 	// demotionDuration is how long a source that has failed is a last resort for the whole node.
 	demotionDuration = 30 * time.Second
+	// Uploads take CPU time from a download. So a joiner that was more than maxLag behind this node
+	// within the last lagLifetime ranks as if it answered laggingDelayFactor times later.
+	maxLag, lagLifetime = 300 * time.Millisecond, time.Second
+	laggingDelayFactor  = 8
 )
 
 // source is a peer within one download.
@@ -36,10 +40,28 @@ type source struct {
 	hasDroppedPivot bool
 	// wasIncomplete is set if the latest response lacked a valid answer. Its short duration must not attract requests.
 	wasIncomplete bool
+	// laggingUntil ends the effect of its latest report of a lag above maxLag.
+	laggingUntil time.Time
 
 	// sourceSet.rankSources sets these. delay is the time in which it would answer one more request.
-	delay                      time.Duration
-	isBackingOff, isLastResort bool
+	delay                                 time.Duration
+	isBackingOff, isLastResort, isLagging bool
+}
+
+// recordLag takes the time by which the downloads of s are behind those of this node.
+func (s *source) recordLag(lag time.Duration, now time.Time) {
+	s.laggingUntil = time.Time{}
+	if lag > maxLag {
+		s.laggingUntil = now.Add(lagLifetime)
+	}
+}
+
+// computeRank returns the lowest value for the preferred source.
+func (s *source) computeRank() time.Duration {
+	if s.isLagging {
+		return laggingDelayFactor * s.delay
+	}
+	return s.delay
 }
 
 // sourceSet is the sources of one download.
@@ -92,6 +114,7 @@ func (s *sourceSet) rankSources(now time.Time) {
 		}
 		known.delay = time.Duration(known.requestCount+1) * responseTime
 		known.isBackingOff = now.Before(known.backoffEnd)
+		known.isLagging = now.Before(known.laggingUntil)
 		known.isLastResort = s.flow.IsLastResort(known.key, now)
 	}
 }
@@ -109,7 +132,7 @@ func chooseSource(candidates []*source, requested *unit, offset int, allowsLastR
 			}
 		case next.requestCount >= maxSourceRequests:
 			allowsLastResort = false
-		case best == nil || next.delay < best.delay:
+		case best == nil || next.computeRank() < best.computeRank():
 			best = next
 		}
 	}

@@ -316,8 +316,8 @@ func FuzzHandleMessage(f *testing.F) {
 			f.Add(encodeRequest(1, 0, codec.AppendList(nil, []item{requested, {kind: itemChain}, {kind: itemHeader}})))
 		}
 	}
-	f.Add((&announcement{state.executor.Header().ComputeHash(), []unitID{1, 1, 2}}).encodePayload())
-	f.Add([]byte{kindResponse, 1, 1, 0, 0, 0, 1, 7})
+	f.Add((&announcement{pivot: state.executor.Header().ComputeHash(), units: []unitID{1, 1, 2}}).encodePayload())
+	f.Add([]byte{kindResponse, 1, 1, 0, 0, 0, 0, 1, 7})
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		copied := *state
 		copied.t = t

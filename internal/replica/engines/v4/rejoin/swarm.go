@@ -15,6 +15,8 @@ const (
 	survivorDelayFactor = 4
 	// quietTimeout is the time without an answer from a joiner after which their shares no longer limit requests.
 	quietTimeout = 500 * time.Millisecond
+	// maxSurvivorRequests bounds the open requests of a download at the nodes that vote, unless they are for its own share.
+	maxSurvivorRequests = 1
 	// maxIdleRequests bounds the open requests of a download at the nodes that have no quorum to vote with.
 	maxIdleRequests = 4
 )
@@ -41,7 +43,7 @@ type swarm struct {
 }
 
 func (s *swarm) sendAnnouncement(to protocol.PublicKey, units []unitID) {
-	message := announcement{s.pivot, units[max(len(units)-maxAnnouncedUnits, 0):]}
+	message := announcement{s.pivot, s.download.service.countDownloadedBytes(), units[max(len(units)-maxAnnouncedUnits, 0):]}
 	s.download.service.sendPayload(to, message.encodePayload())
 }
 
@@ -69,10 +71,11 @@ func (s *swarm) handleAnnouncement(from protocol.PublicKey, message *announcemen
 	if message.pivot != s.pivot {
 		return
 	}
-	sender := s.download.sources.addSource(from)
+	sender, now := s.download.sources.addSource(from), s.download.readClock()
+	sender.recordLag(s.download.service.config.Budget.EstimateLead(message.downloadedBytes, now), now)
 	if !sender.isJoiner {
 		sender.isJoiner = true
-		s.activeTime = s.download.readClock()
+		s.activeTime = now
 		s.joiners = append(s.joiners, sender)
 		if bytes.Compare(from[:], s.download.service.config.Self[:]) < 0 {
 			s.rank++
@@ -94,12 +97,21 @@ const (
 	priorityFromIdle
 	priorityFromJoiner
 	priorityOtherShare
+	priorityFromLagging
 )
 
 // mayExceedShare reports whether to ask a node that is no joiner for a unit of another's share. s may be nil.
 func (s *swarm) mayExceedShare(now time.Time) bool {
-	return s == nil || now.Sub(s.activeTime).Abs() > quietTimeout ||
-		!slices.ContainsFunc(s.download.requests, func(pending *pendingRequest) bool { return !pending.isExpired && !pending.source.isJoiner })
+	if s == nil || now.Sub(s.activeTime).Abs() > quietTimeout {
+		return true
+	}
+	requestCount := 0
+	for _, known := range s.download.sources.all {
+		if !known.isJoiner {
+			requestCount += known.requestCount
+		}
+	}
+	return requestCount < maxSurvivorRequests
 }
 
 // chooseIdleSource returns a holder that is no joiner, if so many peers restore that no batch can be certified, and
@@ -140,7 +152,13 @@ func (s *swarm) chooseSource(requested *unit, holder, idle *source, offset int, 
 	case mayUseIdle:
 		return idle, priorityFromIdle
 	case joiner != nil && (holder == nil || joiner.delay <= survivorDelayFactor*holder.delay):
-		return joiner, priorityFromJoiner
+		if !joiner.isLagging {
+			return joiner, priorityFromJoiner
+		}
+		if holder == nil || holder.isLagging || !holder.isJoiner && !mayExceedShare {
+			return joiner, priorityFromLagging
+		}
+		return holder, priorityOtherShare
 	case len(requested.failedSources) > 0 || isOwnShare:
 		return holder, priorityOwnShare
 	case holder != nil && (holder.isJoiner || mayExceedShare):

@@ -71,3 +71,22 @@ func TestJoinersServeEachOtherBeforeAnyHasFinished(t *testing.T) {
 		require.Less(t, duration, 2*transferTime, sourceFault.name)
 	}
 }
+
+func TestJoinersSpareTheUplinkOfOneThatIsBehind(t *testing.T) {
+	const stateBytes, joinerCount = 12 << 20, 8
+	state := newTestState(t, newMemoryDisk(), stateOptions{partitionCount: 3, chainCount: 900, recordBytes: stateBytes})
+	network := newTestNetwork(state, 1)
+	var slow *testNode
+	runMassRestore(network, 20, joinerCount, func(index int, joiner *testNode) bool {
+		if index == 0 {
+			slow, joiner.bytesPerSecond = joiner, linkBytesPerSecond*3/4
+		}
+		return false
+	})
+	otherBytes := 0
+	for _, joiner := range network.nodes[len(network.nodes)-joinerCount+1:] {
+		otherBytes += joiner.sentBytes
+	}
+	require.Less(t, 3*slow.sentBytes, otherBytes/(joinerCount-1))
+	slow.requireExactCopy()
+}

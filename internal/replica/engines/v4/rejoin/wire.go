@@ -40,12 +40,15 @@ type response struct {
 	id uint64
 	// holdsPivot tells an expired pivot from a withheld item.
 	holdsPivot bool
-	answers    [][]byte
+	// downloadedBytes is the sender's result of Budget.CountDownloadedBytes.
+	downloadedBytes uint64
+	answers         [][]byte
 }
 
 func (m *response) Decode(reader *codec.Reader) {
 	m.id = reader.ReadUvarint()
 	m.holdsPivot = reader.ReadBool()
+	m.downloadedBytes = reader.ReadUvarint()
 	for reader.Remaining() > 0 && len(m.answers) < maxUnitItems {
 		m.answers = append(m.answers, readFramed(reader))
 	}
@@ -74,14 +77,17 @@ func readFramed(reader *codec.Reader) []byte {
 // announcement says that its sender restores the pivot with the given header hash, and now serves units.
 type announcement struct {
 	pivot protocol.Hash
-	units []unitID
+	// downloadedBytes is as in response.
+	downloadedBytes uint64
+	units           []unitID
 }
 
 func (m *announcement) encodePayload() []byte {
-	return codec.AppendUvarints(append([]byte{kindAnnouncement}, m.pivot[:]...), m.units)
+	return codec.AppendUvarints(codec.AppendUvarint(append([]byte{kindAnnouncement}, m.pivot[:]...), m.downloadedBytes), m.units)
 }
 
 func (m *announcement) Decode(reader *codec.Reader) {
 	reader.ReadFixed(m.pivot[:])
+	m.downloadedBytes = reader.ReadUvarint()
 	m.units = codec.ReadUvarints[unitID](reader, maxAnnouncedUnits)
 }
