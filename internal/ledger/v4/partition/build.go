@@ -259,7 +259,7 @@ func (b *builder) addCheckpoints() {
 
 // selectBlocks starts at a chain that varies with the height, so that a lasting shortage of room starves no range of IDs.
 func (b *builder) selectBlocks() error {
-	const rotationMultiplier = 0x9e3779b1
+	const rotationMultiplier, prefetchDistance = 0x9e3779b1, 4
 	e, scratch := b.execution, &b.execution.scratch
 	b.groupEnds, scratch.chains = b.groupEnds[:0], scratch.chains[:0]
 	for index, current := range b.candidates {
@@ -275,6 +275,9 @@ func (b *builder) selectBlocks() error {
 	b.blocks.reset(b)
 	for step := range blocks {
 		group := (int(uint32(e.header.Height)*rotationMultiplier>>1) + step) % len(blocks)
+		if group+prefetchDistance < len(blocks) {
+			e.partition.chains.prefetchRow(scratch.slots[group+prefetchDistance])
+		}
 		start := 0
 		if group > 0 {
 			start = b.groupEnds[group-1]

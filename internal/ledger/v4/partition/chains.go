@@ -43,6 +43,9 @@ func (s *chainSet) GetDetails(chain protocol.ChainID) *account.Details {
 
 // GetRecordsRoot implements account.Source.
 func (s *chainSet) GetRecordsRoot(chain protocol.ChainID) merkle.Ref {
+	if s.roots.isEmpty() {
+		return merkle.Ref{} // In a large table, the lookup misses the CPU cache.
+	}
 	slot, _ := s.table.Find(chain)
 	return s.roots.getRoot(slot)
 }
@@ -81,6 +84,13 @@ func (s *chainSet) missBlock(chain protocol.ChainID, blockHash v4.Hash, cause er
 
 func (s *chainSet) listUnavailable() []protocol.ChainID {
 	return slices.Sorted(maps.Keys(s.unavailable))
+}
+
+// prefetchRow accepts rows.NoSlot. The prefetches of FindSlots reach only an outer cache, if a batch is large or its core is shared.
+func (s *chainSet) prefetchRow(slot rows.Slot) {
+	if slot != rows.NoSlot {
+		s.table.PrefetchRow(slot)
+	}
 }
 
 // loadDraft sets draft to the chain at slot, which is rows.NoSlot for a chain that is not open.

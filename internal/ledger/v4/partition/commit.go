@@ -66,7 +66,9 @@ func (e *Execution) prefetchCommit() {
 	e.partition.schedule.prefetchChains(e.scratch.chains)
 	for _, leaf := range e.leaves {
 		chains.details.Prefetch(leaf.Chain)
-		chains.table.PrefetchChain(leaf.Chain)
+		if !chains.roots.isEmpty() {
+			chains.table.PrefetchChain(leaf.Chain)
+		}
 	}
 	for index := range e.changes {
 		if slot := e.changes[index].slot; slot != rows.NoSlot {

@@ -182,6 +182,7 @@ func (e *Execution) executeBlocks() error {
 		const prefetchDistance = 4
 		if index+prefetchDistance < len(e.changes) {
 			cpucache.PrefetchValue(&e.changes[index+prefetchDistance])
+			chains.prefetchRow(e.scratch.slots[index+prefetchDistance])
 		}
 		block, c := &e.Batch.Blocks[index], &e.changes[index]
 		c.slot, c.isExecuted = e.scratch.slots[index], false

@@ -14,6 +14,8 @@ const rootsPerPage = 256
 // That is the usual extension, and takes a seventh of the memory of its account.Details. Another chain keeps its last such root, or has none.
 type recordRoots struct{ pages []*[rootsPerPage]merkle.Ref }
 
+func (r *recordRoots) isEmpty() bool { return len(r.pages) == 0 }
+
 func (r *recordRoots) getRoot(slot rows.Slot) merkle.Ref {
 	if slot/rootsPerPage >= rows.Slot(len(r.pages)) || r.pages[slot/rootsPerPage] == nil {
 		return merkle.Ref{}
