@@ -14,6 +14,10 @@ const (
 	// The headroom is the larger of these two during a rejoin.
 	rejoinGCPercent     = 30
 	rejoinHeadroomBytes = 896 << 20
+	// A collection costs time only for memory with pointers, which rows lack. So the headroom is also at most
+	// this multiple of that memory, but at least gcPercentStep and minRejoinHeadroomBytes.
+	rejoinScanFactor       = 16
+	minRejoinHeadroomBytes = 192 << 20
 	// headroomStepBytes is added in each maintenanceInterval after that.
 	headroomStepBytes = 8 << 20
 	gcPercentStep     = 10
@@ -34,18 +38,20 @@ func (g *heapGrowth) updateGCPercent(replicas *host.Host, maxPercent int) {
 	if !g.hasRestored {
 		return
 	}
-	if percent := g.advanceGCPercent(readGCSample().liveBytes, replicas.IsRejoining(), maxPercent); percent != g.gcPercent {
+	sample := readGCSample()
+	if percent := g.advanceGCPercent(sample.liveBytes, sample.scanBytes, replicas.IsRejoining(), maxPercent); percent != g.gcPercent {
 		g.gcPercent = percent
 		debug.SetGCPercent(percent)
 	}
 }
 
 // advanceGCPercent returns the percentage for the next maintenanceInterval.
-func (g *heapGrowth) advanceGCPercent(liveBytes uint64, isRejoining bool, maxPercent int) int {
+func (g *heapGrowth) advanceGCPercent(liveBytes, scanBytes uint64, isRejoining bool, maxPercent int) int {
 	if !isRejoining {
 		g.addedBytes += headroomStepBytes
 	}
 	percentBytes := max(liveBytes/100, 1)
-	headroomBytes := max(rejoinGCPercent*percentBytes, rejoinHeadroomBytes) + g.addedBytes
-	return min(int(headroomBytes/percentBytes)/gcPercentStep*gcPercentStep, maxPercent)
+	headroomBytes := max(rejoinGCPercent*percentBytes, rejoinHeadroomBytes)
+	headroomBytes = min(headroomBytes, max(rejoinScanFactor*scanBytes, minRejoinHeadroomBytes)) + g.addedBytes
+	return min(max(int(headroomBytes/percentBytes)/gcPercentStep, 1)*gcPercentStep, maxPercent)
 }
