@@ -21,6 +21,7 @@ import (
 
 func newResumeCommand() *cobra.Command {
 	var recoveryID string
+	var discardsGaps bool
 	propose := withStatementProposal(&cobra.Command{
 		Use:   "propose",
 		Short: "Write an unsigned statement that names the last consistent batch of each partition",
@@ -28,6 +29,7 @@ func newResumeCommand() *cobra.Command {
 			"at which no partition has used a lost batch of another. Payments that were confirmed after them are lost when the network resumes.",
 	}, netstatus.ResumeTimeout, func(ctx context.Context, network *connection, survey *netstatus.Survey, notBefore, notAfter protocol.Timestamp) (*governance.Proposal, error) {
 		logs := netstatus.CollectResumeSurvey(ctx, network.Client, survey)
+		logs.DiscardsGaps = discardsGaps
 		batches, err := selectResumeBatches(survey, recoveryID, logs.Accepted...)
 		if err != nil {
 			return nil, err
@@ -36,6 +38,7 @@ func newResumeCommand() *cobra.Command {
 		return &governance.Proposal{Resume: &governance.Resume{Batches: batches, NotBefore: notBefore, NotAfter: notAfter, Previous: logs.Generation}}, err
 	})
 	propose.Flags().StringVar(&recoveryID, "recovery-id", "", "the `ID` that \"cairn archive recover --apply\" printed; required after a rebuild from a history store")
+	propose.Flags().BoolVar(&discardsGaps, "discard-gap", false, "end a partition before batches that no node holds, if those may have used a lost one")
 	submit := withStatementSubmission(&cobra.Command{
 		Use:   "submit PROPOSAL...",
 		Short: "Give a signed statement to the nodes of one member",

@@ -53,8 +53,8 @@ func (n *testNetwork) savePayerImages() (restoreImages func(names ...string)) {
 }
 
 // resumePartitions submits a resume statement, and returns when every node has applied it.
-func (n *testNetwork) resumePartitions() {
-	n.submitStatement("resume", n.proposeStatement("resume", ""), "", n.ListValidatorNodes(0)...)
+func (n *testNetwork) resumePartitions(flags ...string) {
+	n.submitStatement("resume", n.proposeStatement("resume", "", flags...), "", n.ListValidatorNodes(0)...)
 	n.waitUntilRolledBack()
 }
 
@@ -116,6 +116,12 @@ func (n *testNetwork) waitUntilOwnPartitionPruned() {
 	}
 }
 
+// waitUntilGapSkipped returns once the first archive has continued after a gap in the partition of member.
+func (n *testNetwork) waitUntilGapSkipped(member localnet.Node) {
+	partition := n.loadFiles(member).Partitions[0]
+	n.waitUntil(func() bool { return len(n.getLogs(n.ListArchiveNodes(0)[0])[partition].MissingRanges) > 0 })
+}
+
 // hasRecoveryCause reports whether the first partition of node has cause.
 func (n *testNetwork) hasRecoveryCause(node localnet.Node, cause recovery.Cause) bool {
 	status, err := n.client.GetNodeStatus(n.NewContext(), netclient.ConvertNode(node.BuildEntry()))
@@ -148,7 +154,7 @@ func TestSilentRollbackOfTheOnlyArchiveKeepsTheBatchesAfterAnIdleGap(t *testing.
 
 	n.waitForFailure(recipientNodes, replica.ErrPartitionSuspended.Error())
 	lastHeight, partition := n.getLogs(recipientNodes[0])[0].LastBatchHeight, n.loadFiles(recipientNodes[0]).Partitions[0]
-	n.waitUntil(func() bool { return len(n.getLogs(n.ListArchiveNodes(0)[0])[partition].MissingRanges) > 0 })
+	n.waitUntilGapSkipped(recipientNodes[0])
 	path := n.proposeStatement("resume", "")
 	proposal, err := governance.ReadProposal(path)
 	require.NoError(t, err)
@@ -179,8 +185,8 @@ func TestSilentRollbackOfTheOnlyArchiveResumesAtItsEnd(t *testing.T) {
 
 	_, recipientNodes := n.splitNodes(1)
 	n.waitForFailure(recipientNodes, replica.ErrPartitionSuspended.Error())
-	n.proposeStatement("resume", "or wipe every member of partition")
-	require.NoError(t, n.Wipe(n.NewContext(), recipientNodes))
-	n.resumePartitions()
+	n.waitUntilGapSkipped(recipientNodes[0])
+	n.proposeStatement("resume", "or pass --discard-gap")
+	n.resumePartitions("--discard-gap")
 	n.requireConsistentLedger(keptBalance)
 }

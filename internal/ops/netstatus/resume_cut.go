@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/corvane-pay/cairn/client"
+	"github.com/corvane-pay/cairn/internal/clientlib/apiconv"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/recovery"
 	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
@@ -48,6 +49,8 @@ type ResumeSurvey struct {
 	Accepted []*protocol.ResumeStatement
 	// Generation is the protocol.ResumeStatement.Previous for the latest result of FindCut.
 	Generation protocol.Generation
+	// DiscardsGaps lets FindCut end a partition before batches that no node holds, and that may have used a lost one.
+	DiscardsGaps bool
 }
 
 // CollectResumeSurvey asks each reachable node of survey about each partition that it hosts.
@@ -113,8 +116,6 @@ func (s *ResumeSurvey) FindCut(ctx context.Context, lastBatches []protocol.Known
 			return s.FindCut(ctx, lastBatches, notBefore)
 		}
 		err = s.addWipeAdvice(running)
-	} else if gap, isGap := errors.AsType[*protocol.CutReadError](err); isGap && errors.Is(gap, protocol.ErrBatchPruned) {
-		err = fmt.Errorf("%w: %s", err, s.describeGapRemedy(gap))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("find a consistent end of all partitions: %w", err)
@@ -351,9 +352,18 @@ func (s *ResumeSurvey) isDiskLost(node client.Node, partition protocol.Partition
 	})
 }
 
+// listHeldRanges returns the batches of the node's log that it does not know to be missing.
+func (l *recoveryLog) listHeldRanges() protocol.BatchRanges {
+	first, last := protocol.BatchHeight(l.status.Log.GetFirstBatchHeight()), protocol.BatchHeight(l.status.Log.GetLastBatchHeight())
+	return protocol.NewBatchRanges(max(first, 1), last).Subtract(apiconv.ParseBatchRanges(l.status.Log.GetMissingRanges()))
+}
+
 func (l *recoveryLog) canRebuildState(height protocol.BatchHeight) bool {
-	return l.err == nil && l.description.EarliestStateHeight != nil && *l.description.EarliestStateHeight <= uint64(height) &&
-		l.status.Log.GetLastBatchHeight() >= uint64(height)
+	if l.err != nil || l.description.EarliestStateHeight == nil || l.status.Log.GetLastBatchHeight() < uint64(height) {
+		return false
+	}
+	// An archive that has restored a state after a gap can still execute the batches before that from genesis.
+	return *l.description.EarliestStateHeight <= uint64(height) || l.node.Archive && l.listHeldRanges().FindFirstAbsent(1) > height
 }
 
 // addWipeAdvice names a wipe of the running partition as a remedy only if the network could resume after it.
@@ -365,21 +375,6 @@ func (s *ResumeSurvey) addWipeAdvice(running *protocol.RunningPartitionError) er
 		return fmt.Errorf("%w: bring back a disk with that batch, and wipe nothing, because no archive could resume partition %d", running, running.Partition)
 	}
 	return fmt.Errorf("%w: bring back a disk with that batch, or wipe every member of partition %d so that it is cut too", running, running.Partition)
-}
-
-// describeGapRemedy is for a gap whose batches may have used a lost one. Only the operator may give up the batches from there on.
-func (s *ResumeSurvey) describeGapRemedy(gap *protocol.CutReadError) string {
-	var end protocol.BatchHeight
-	for _, log := range s.logs[gap.Partition] {
-		if last := protocol.BatchHeight(log.status.Log.GetLastBatchHeight()); log.node.Archive && last < gap.Height && log.canRebuildState(last) {
-			end = max(end, last)
-		}
-	}
-	if end == 0 {
-		return rollbackRemedy
-	}
-	return fmt.Sprintf("bring back a disk with that batch, or wipe every member of partition %d, which gives up its batches after %d, the archives' last",
-		gap.Partition, end)
 }
 
 // newBatchReader returns a protocol.CutSource.ReadBatch that tries each node whose log covers the batch.
@@ -396,6 +391,11 @@ func (s *ResumeSurvey) newBatchReader(ctx context.Context, partition protocol.Pa
 			last := min(start+recoveryLogBatchCount-1, protocol.BatchHeight(log.status.Log.GetLastBatchHeight()))
 			if height < first || height > last {
 				continue
+			}
+			for _, held := range log.listHeldRanges() {
+				if held.First <= height && height <= held.Last {
+					first, last = max(first, held.First), min(last, held.Last)
+				}
 			}
 			ctx, cancel := context.WithTimeout(ctx, recoveryLogTimeout)
 			batches, err := s.network.ReadRecoveryLog(ctx, log.node, partition, first, last)
@@ -473,6 +473,7 @@ func (s *ResumeSurvey) CheckStatement(ctx context.Context, statement *protocol.R
 	if err != nil {
 		return err
 	}
+	s.DiscardsGaps = true // Governance has signed the heights.
 	expected, err := s.FindCut(ctx, lastBatches, statement.NotBefore)
 	if err != nil {
 		return err

@@ -4,20 +4,51 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/corvane-pay/cairn/internal/ledger/v4/partition"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 )
 
-// findCutAcrossGaps is protocol.FindCut for partitions whose tails can have a gap, because an archive has lost batches that
-// the validators have pruned. The streams of the first savepoint after the gap then show what those batches have used.
+// findCutAcrossGaps is protocol.FindCut for partitions whose tails can have a gap, because an archive has lost batches
+// that the validators have pruned. If those may have used a lost batch, their partition must end before them.
 func (s *ResumeSurvey) findCutAcrossGaps(sources []protocol.CutSource) (*protocol.Cut, error) {
 	cut, err := protocol.FindCut(s.network.Network(), sources)
 	gap, hasGap := errors.AsType[*protocol.CutReadError](err)
-	if !hasGap || sources[gap.Partition].MinHeight > 0 {
+	if !hasGap || sources[gap.Partition].MinHeight > 0 || !s.isBatchAbsent(gap.Partition, gap.Height) {
 		return cut, err
 	}
+	if cut, err = s.findCutAfterGap(slices.Clone(sources), gap); !errors.Is(err, gap) {
+		return cut, err
+	}
+	heights := make([]protocol.BatchHeight, len(sources))
+	for _, log := range s.logs[gap.Partition] {
+		if held := log.listHeldRanges().Intersect(protocol.NewBatchRanges(1, gap.Height)); len(held) > 0 && log.canRebuildState(held[len(held)-1].Last) {
+			heights[gap.Partition] = max(heights[gap.Partition], held[len(held)-1].Last)
+		}
+	}
+	switch end := heights[gap.Partition]; {
+	case end == 0:
+		return nil, fmt.Errorf("%w: %s", err, rollbackRemedy)
+	case !s.DiscardsGaps:
+		return nil, fmt.Errorf("%w: bring back a disk with that batch, or pass --discard-gap, which gives up the batches of partition %d after %d",
+			err, gap.Partition, end)
+	case sources[gap.Partition].IsRunning:
+		return nil, &protocol.RunningPartitionError{Partition: gap.Partition, Heights: heights}
+	}
+	sources = slices.Clone(sources)
+	sources[gap.Partition].LastHeight = heights[gap.Partition]
+	return s.findCutAcrossGaps(sources)
+}
+
+func (s *ResumeSurvey) isBatchAbsent(id protocol.PartitionID, height protocol.BatchHeight) bool {
+	return !slices.ContainsFunc(s.logs[id], func(log *recoveryLog) bool { return log.listHeldRanges().Contains(height) })
+}
+
+// findCutAfterGap keeps the batches of gap, if the streams of the first savepoint after it show that they have used no lost one.
+// Otherwise its error wraps gap. It modifies sources.
+func (s *ResumeSurvey) findCutAfterGap(sources []protocol.CutSource, gap *protocol.CutReadError) (*protocol.Cut, error) {
 	source := &sources[gap.Partition]
 	var base *partition.SavedStreams
 	for _, saved := range s.listSavedStreams(gap.Partition, source) {
@@ -29,7 +60,8 @@ func (s *ResumeSurvey) findCutAcrossGaps(sources []protocol.CutSource) (*protoco
 		return nil, gap
 	}
 	source.MinHeight = base.Header.Height
-	if cut, err = s.findCutAcrossGaps(sources); err != nil {
+	cut, err := s.findCutAcrossGaps(sources)
+	if err != nil {
 		return nil, err
 	}
 	for id := range cut.Headers {
