@@ -3,9 +3,11 @@ package netstatus
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/recovery"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
 // The values of ConsensusStatus.Fence, in the order in which a node reaches them.
@@ -61,28 +63,29 @@ func (s *Survey) IsFromHistoryStore(batch protocol.KnownBatch) bool {
 	return hasStore && !hasIntactHolder
 }
 
-// isCold reports whether at most f members of partition have passed their fences. It has then certified nothing since they restarted.
-func (s *Survey) isCold(partition int) bool {
-	answers := recovery.Answers{FaultLimit: s.Committee.FaultLimit()}
+// countMembers returns the number of members whose replicas of partition satisfy isCounted.
+func (s *Survey) countMembers(partition int, isCounted func(*cairnv1.PartitionStatus) bool) (count int) {
 	for report, status := range s.iterateReplicas(partition) {
-		if _, isMember := s.Committee.FindMember(report.Node.Key); isMember && status.Consensus.GetFence() == passedFence {
-			answers.PassedCount++
+		if _, isMember := s.Committee.FindMember(report.Node.Key); isMember && isCounted(status) {
+			count++
 		}
 	}
-	return !answers.IsRunning()
+	return count
+}
+
+func (s *Survey) countCauses(partition int, isCounted func(recovery.Cause) bool) int {
+	return s.countMembers(partition, func(status *cairnv1.PartitionStatus) bool { return isCounted(recovery.Cause(status.RecoveryCause)) })
+}
+
+func (s *Survey) countFences(partition int, fences ...string) int {
+	return s.countMembers(partition, func(status *cairnv1.PartitionStatus) bool { return slices.Contains(fences, status.Consensus.GetFence()) })
 }
 
 // hasInconsistentCut reports whether more than f members of a partition have found that the partitions contradict each other.
 // None of those need have noticed a loss of its own.
 func (s *Survey) hasInconsistentCut() bool {
 	for partition := range s.PartitionCount {
-		count := 0
-		for report, status := range s.iterateReplicas(partition) {
-			if _, isMember := s.Committee.FindMember(report.Node.Key); isMember && recovery.Cause(status.RecoveryCause).IsInconsistency() {
-				count++
-			}
-		}
-		if count > s.Committee.FaultLimit() {
+		if s.countCauses(partition, recovery.Cause.IsInconsistency) > s.Committee.FaultLimit() {
 			return true
 		}
 	}
@@ -128,21 +131,9 @@ func (s *Survey) IsOnlyOnDisks(batch protocol.KnownBatch) (isLogged bool) {
 // isRunning reports whether partition continues, or has continued, without a further statement. While at most
 // f members are intact, lock adoption needs every member, so one that demands a statement halts the partition.
 func (s *Survey) isRunning(partition int) bool {
-	establishedCount, intactCount, hasRefusal := 0, 0, false
-	for report, status := range s.iterateReplicas(partition) {
-		if _, isMember := s.Committee.FindMember(report.Node.Key); !isMember {
-			continue
-		}
-		if status.Consensus.GetIntact() {
-			intactCount++
-		}
-		if status.Consensus.GetFence() != queryingFence {
-			establishedCount++
-		} else if recovery.Cause(status.RecoveryCause).IsOwnRefusal() {
-			hasRefusal = true
-		}
-	}
-	return establishedCount >= s.Committee.Quorum() && (!hasRefusal || intactCount > s.Committee.FaultLimit())
+	intactCount := s.countMembers(partition, func(status *cairnv1.PartitionStatus) bool { return status.Consensus.GetIntact() })
+	return s.countFences(partition, waitingFence, passedFence) >= s.Committee.Quorum() &&
+		(s.countCauses(partition, recovery.Cause.IsOwnRefusal) == 0 || intactCount > s.Committee.FaultLimit())
 }
 
 // findLastBatch returns the last batch that any node holds. Some node must have applied it, and some node must

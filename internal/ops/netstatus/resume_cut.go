@@ -190,7 +190,8 @@ func (s *ResumeSurvey) listCutSources(ctx context.Context, lastBatches []protoco
 		if last, isSuspended := s.findSuspendedBatch(protocol.PartitionID(partition)); isSuspended && source.IsRunning {
 			appendLockedBatch(source, s.findLockedBatch(last))
 			// Machine images look intact, so any partition that has not stayed up may run on them.
-			source.MayBeRolledBack = s.isCold(partition) || source.MayHaveContinued || slices.ContainsFunc(lastBatches, s.IsFromHistoryStore)
+			isCold := s.countFences(partition, passedFence) <= s.Committee.FaultLimit()
+			source.MayBeRolledBack = isCold || source.MayHaveContinued || slices.ContainsFunc(lastBatches, s.IsFromHistoryStore)
 		}
 	}
 	// A waiting partition may have certified another batch than its locked one, unless a statement has chosen that.
@@ -265,16 +266,12 @@ func (s *ResumeSurvey) isLockExcluded(log *recoveryLog) bool {
 
 // findSuspendedBatch returns the last batch of partition, if so many members have suspended their votes that it can certify no other.
 func (s *ResumeSurvey) findSuspendedBatch(partition protocol.PartitionID) (last protocol.KnownBatch, isSuspended bool) {
-	suspendedCount := 0
 	for _, log := range s.logs[partition] {
-		if _, isMember := s.Committee.FindMember(log.node.Key); isMember && recovery.Cause(log.status.RecoveryCause).IsSuspension() {
-			suspendedCount++
-		}
 		if height := protocol.BatchHeight(log.status.BatchHeight); height > last.Height && log.status.BatchTimestampMs != 0 {
 			last = protocol.KnownBatch{Partition: partition, Height: height, Timestamp: protocol.Timestamp(log.status.BatchTimestampMs)}
 		}
 	}
-	return last, last.Height > 0 && len(s.Committee.Members)-suspendedCount < s.Committee.Quorum()
+	return last, last.Height > 0 && s.countCauses(int(partition), recovery.Cause.IsSuspension) > s.Committee.FaultLimit()
 }
 
 // checkNoLaterBatch returns an error if a history store, a log, or a node that has not reported its log, can hold a batch after last.
@@ -387,14 +384,14 @@ func (s *ResumeSurvey) newBatchReader(ctx context.Context, partition protocol.Pa
 		}
 		start := height - height%recoveryLogBatchCount
 		for _, log := range s.logs[partition] {
-			first := max(1, start, protocol.BatchHeight(log.status.Log.GetFirstBatchHeight()))
-			last := min(start+recoveryLogBatchCount-1, protocol.BatchHeight(log.status.Log.GetLastBatchHeight()))
-			if height < first || height > last {
+			if uint64(height) < log.status.Log.GetFirstBatchHeight() || uint64(height) > log.status.Log.GetLastBatchHeight() {
 				continue
 			}
+			// A batch that the node reports as missing is still requested, because it may be refilled and so is not pruned.
+			first, last := height, height
 			for _, held := range log.listHeldRanges() {
 				if held.First <= height && height <= held.Last {
-					first, last = max(first, held.First), min(last, held.Last)
+					first, last = max(start, held.First), min(start+recoveryLogBatchCount-1, held.Last)
 				}
 			}
 			ctx, cancel := context.WithTimeout(ctx, recoveryLogTimeout)

@@ -240,13 +240,8 @@ func (m *Machine) recordRunningMembers() {
 		return
 	}
 	committee := m.config.Verifier.LatestEpoch()
-	answers := recovery.Answers{FaultLimit: committee.FaultLimit()}
-	for _, member := range committee.Members {
-		if m.fence.answers[member.Key].passed {
-			answers.PassedCount++
-		}
-	}
-	m.fence.guard.hasRunningMembers = answers.IsRunning()
+	summary := m.fence.summarizeAnswers(committee, func(member int) peerAnswer { return m.fence.answers[committee.Members[member].Key] })
+	m.fence.guard.hasRunningMembers = summary.counts.IsRunning()
 }
 
 // conflictDelayIntervals is the number of report intervals for which a starting node waits for a statement that explains a conflict.
