@@ -48,7 +48,7 @@ The first version confirmed a final tip unless the member held a lock, and rejec
 | A lost header was from the last 5 s before the restart. | Headers from before the sibling's start are rejected too. | The second seed failed. | All resumed unattended. |
 | Any lock delayed the source. | Only one that exceeds the tip does, by its lengths and ack heights. | | The one seed with a harmless lock continued at once. |
 
-Two windows remain: a clock that was ahead by more than the downtime, and a lock that appears after f + 1 confirmations, as from a leader that was cut off or a member that restarts late.
+Two windows remained, [until later](#the-last-two-windows): a clock that was ahead by more than the downtime, and a lock that appears after f + 1 confirmations, as from a leader that was cut off or a member that restarts late.
 Comparing lengths also misses a source that has forked and returned to its first disk while one batch was undecided. The mismatch then suspends the network.
 With clocks 0.9 s ahead and no downtime, 31 of 40 seeds needed a resume statement, and all 40 conserved the supply. A run can keep an ack of a replaced batch whose messages were consumed again.
 
@@ -59,6 +59,37 @@ With clocks 0.9 s ahead and no downtime, 31 of 40 seeds needed a resume statemen
 | Counting a leader's own proposals of earlier rounds | While proposals are lost, every member leads in turn, and none would confirm. |
 
 Acks of replaced batches and forgotten statements were [closed later](generations.md).
+
+## The last two windows
+
+All figures are measured in the simulator, on 20 seeds, with the source's clocks 0.9 s ahead under a skew bound of 1 s.
+
+**A lost header that is dated after the restart.** Nothing in a header tells the two histories apart, but the voter's own sibling knows which one it has applied.
+
+| Option | Result |
+|---|---|
+| Reject headers until the start plus the bound | Rejected. It delays every cold start's deliveries by 5 s, and by 10 s if the bound is counted twice, as it must be: a batch can be ahead of its voters, and they of the restarted node. |
+| Date the first new batch ahead | Rejected. It is at the edge of what its voters accept. |
+| A nonce of the cold start in each header | Rejected. It changes a certified format, and voters do not agree on whether a start was cold. |
+| **A retention notice from the sibling** | Chosen. It is a hash of the header and the sibling's start, and travels like the notice that a header is certified, for which a voter waits anyway. |
+
+Only a replica that has sent a final tip above the launch batch sends notices, so a first launch, a restart and a rejoin send none. A voter whose sibling then stops
+abstains from that partition's inputs for the rest of the 10 s. Such a header from a substitute is ignored, and one in a proposal proves no mismatch.
+
+**A late lock.** A quorum has prepared a locked batch, so one of any f + 1 confirmations is from a member that has. That member had two ways to overlook it.
+A cold partition's tip needed no confirmation, and a restart emptied the set of undecided batches, although their bodies are in the log.
+Both partitions can now wait for each other, so the comparison had to become exact: any committee change had counted as a use of a lost batch, which would have deadlocked a power loss during a switch.
+
+| Without | Result |
+|---|---|
+| The check of the notice | A leader that keeps its lost proof gets it certified, on the first seed. |
+| Discarding the leader's buffer at a new cold start | The second seed fails. |
+| Sending the notices | With a bound of 30 s, payments after a power loss take 61.5 s, instead of under 5 s. |
+| The logged bodies, or the confirmation by a cold partition | The source continues beside a prepared use of its lost batch, on the first seed. |
+
+What is left is a known issue, because no proof of impossibility covers it. It needs a silent rollback, and also clocks beyond the bound, or a hidden lock with a voter that
+is faulty, has lost its log, or has left the round that it led while votes were broadcast. Demanding 2f + 1 confirmations would close the latter, but two partitions with f dead nodes each have only f + 1.
+The wait for the other partitions' restores is a known issue too.
 
 ## A review of the check
 

@@ -12,7 +12,7 @@ The README of 0e0bb7a listed 13 ways to lose data and 7 wrong answers, and later
 | 3 | A partition that starts 30 s late changes the supply. | Fixed: no wait expires. | `TestPartitionOnItsImagesWaitsForAnotherThatStartsLate` |
 | 4 | A second restart accepts a store that ends an epoch. | Fixed | `TestSecondRestartRefusesAStoreThatEndsAnEpoch` |
 | 5 | An unreadable segment, or committee change, hides a rollback. | The segment is fixed. The change is a limit: no known committee verifies those batches. | `TestRestartDuringAnOutageKeepsAStoredEnd`, `TestLimitUnreadableCommitteeChangeHidesTheLaterBatchesOfAStore` |
-| 6 | An old or faulty member vouches for an archive's uneven ends, which changes the supply. | Fixed by the cut check, which trusts no witness. Version 3 keeps the faulty member. | `TestValidatorsRestoredWithoutRecordsEndAnUnevenArchiveAtOneCut`, `TestNoMixOfRollbacksAndLateStartsChangesTheSupply` |
+| 6 | An old or faulty member vouches for an archive's uneven ends, which changes the supply. | Fixed by the cut check, which trusts no witness. Version 3 keeps the faulty member. | `TestValidatorsRestoredWithoutRecordsEndAnUnevenArchiveAtOneCut`, `TestFaultyWitnessOfAnArchivesUnevenEndsCannotChangeTheSupplyOfVersion4`, `TestNoMixOfRollbacksAndLateStartsChangesTheSupply` |
 | 7 | The sole founder returns to an image. | Limit. A genesis now needs four members. | `TestSoleFounderCannotDetectAMachineImageWhileIsolated`, `TestGenesisNeedsFourValidators` |
 | 8 | Others confirm payments while the damaged partition is down. | Limit: it looks like an outage. | `TestLimitPartitionConfirmsPaymentsThatALaterResumeDiscards` |
 | 9 | A certificate without its batch lets the others run. | Fixed: witnesses | `TestSurvivorThatLacksOneBatchDoesNotVouchForIt`, `TestMembersWithoutRecordsRefuseACertificateWithoutABody`, `TestRestartedSurvivorDoesNotVouchForACertificateWithoutABody` |
@@ -36,8 +36,7 @@ The README of 0e0bb7a listed 13 ways to lose data and 7 wrong answers, and later
 Two tests of recovery still expect a bug, both in one partition's voting machine without tips or generations, as in version 3:
 `TestKnownBugFaultyMemberVouchesForAnArchivesEnd` and `TestKnownBugWipedMembersForgetAStatementThatHalfOfTheDataHoldersLack`.
 
-One loss of the longer list of known issues is neither: the [rollback of the only archive](recovery-limits.md) after the validators have pruned. A fix needs the stream prefixes of a
-partition whose fence has no result, and helps only if two partitions have exchanged nothing for a whole pruning interval. It was not built.
+A loss that was found later, the [rollback of the only archive](recovery-limits.md#the-rollback-of-the-only-archive), is fixed where the pruned batches have used no lost one, and otherwise a limit.
 
 ## The supply under mixed failures
 
@@ -79,5 +78,9 @@ The timers and exemptions that the rule replaced are gone. Each remaining candid
 | The record check (238) | Both. It finds a replaced batch of the node's own partition, which no stream need show. |
 | The answer of the previous wire version (25) | The rolling upgrade from 0e0bb7a |
 | Resubmission (79) | Both, after a crash during a submission |
+
+A second pass closed two windows of the cut check and the gap of a rolled-back archive, and merged the survey's four ways of counting members. Recovery then had **7,792** lines by the same
+count, and 27 more in `ledger/v4/partition/saved_streams`. Forwarding had 1,125. It looked for logic that the node, the simulator and `cairn resume` repeat, and found none: the node calls the command's
+survey, and the simulator `FindCut`. The code that only versions 1 to 3 need must stay while their stores open, and is an estimated 200 lines.
 
 Even deleting all of those would leave more than before. No tool matches the text of an error: a search of the non-test code for comparisons with error texts found only two that suppress a repeated log line.
