@@ -78,7 +78,9 @@ func (s *Survey) countCauses(partition int, isCounted func(recovery.Cause) bool)
 }
 
 func (s *Survey) countFences(partition int, fences ...string) int {
-	return s.countMembers(partition, func(status *cairnv1.PartitionStatus) bool { return slices.Contains(fences, status.Consensus.GetFence()) })
+	return s.countMembers(partition, func(status *cairnv1.PartitionStatus) bool {
+		return slices.Contains(fences, status.Consensus.GetFence())
+	})
 }
 
 // hasInconsistentCut reports whether more than f members of a partition have found that the partitions contradict each other.
