@@ -18,6 +18,7 @@ An entry without a note applies to every protocol version. The code of versions 
 | [An index of references](reference-index.md) | Version 4 |
 | [The interfaces between a node and a protocol version](engine-interfaces.md) | |
 | [Streams between partitions](streams.md) | Version 4 |
+| [The watch of a leader, and other limits of delivery](leader-watch.md) | Version 4 |
 | [The inbox](inboxes.md) | Version 4 |
 | [The manifest and the rows of version 4](manifest-and-rows.md) | Version 4 |
 | [Savepoint files of version 4](savepoint-files.md) | Version 4 |

@@ -25,14 +25,32 @@ So a block no longer commits to its chain's history by itself, but through its h
 | 8 bytes of the parent's hash | 228 + 87 | 260 + 89 |
 | The generator has an ack in every batch, as real leaders do, and not in every fourth | 230 + 87 | 271 + 89 |
 | Index rows without their timestamp, their own amount in the totals, and most of their sequence | 230 + 67 | 271 + 67 |
-| Large numbers split into a length and raw bits; the index measured on a third part, with totals of 4 million chains | **226 + 64 = 290** | **267 + 67 = 334** |
+| Large numbers split into a length and raw bits; the index measured on a third part, with totals of 4 million chains | 226 + 64 = 290 | 267 + 67 = 334 |
 
 The Corvane workload, through one validator and one archive for 75 s at 200 payments per batch, took 157 bytes in segments and 32 in the index. It took 178 and 43 before.
 
+## With 24 partitions
+
+A batch of 62 payments has 27 votes and 24 acks, which took 32 and 19 bytes per payment. The generator now computes the real peaks of its acks, and draws chains of its own partition and random counts for each stream.
+
+| Step (measured with 24 partitions) | Segments + index |
+|---|---|
+| Before | 267 + 67 |
+| The coder hashes the messages that the segment has sent, and derives each ack's peaks and size from them (19). IDs lose their 6 fixed bits, and their time is relative to the batch (the rest). | 245.7 + 65 (the index at a 256th of its size) |
+| A message's range follows from its sender | 245.1 + 65 |
+| A part has a window for every 16,384 chains, up to 128, so four times as many payments share its totals | 245.1 + 55.4 |
+| Flags are stored as differences from their usual values (0.7). A header's blocks root, and 24 bytes each of its parent and body hash, are derived (1.3). | **243.2 + 55.4 = 298.6** |
+
+With 6 partitions the sum is 218.9 + 54.7 = 273.6. Deriving the acks takes 20% of a segment's decoding, and hashing the body a second time 4% (one profile).
+A network with under 500,000 chains per partition keeps parts of 32 windows. A larger one keeps up to 128 windows on an archive's disk, about 0.6 GB per partition (estimated).
+
+| Option | Why not |
+|---|---|
+| 4 bytes of the parent's hash, which saves 8 | A payer could search for a block with the same prefix, and so hide a discarded history from a cursor. |
+| An ack in every fourth batch, which saves 11 | It lengthens unfinished records and delays payrolls. |
+| Votes only for every few batches | A receipt needs the votes of its own batch. |
+
 ## What remains
 
-**The target holds with 6 partitions, and not with 24 at this rate.** A batch of 62 payments has 27 votes and 24 acks, which take 32 and 19 bytes per payment. The sum should fall under 300
-at about 250 payments per batch (estimated). Acks in every fourth batch would save 11, but would lengthen unfinished records and delay payrolls.
-
-Each part of the index also lists every chain that has ever had a row, at about 8 bytes, so that a statement's opening balance takes two reads. With 16 million chains in
-a partition that would add 45 bytes per payment (estimated). Larger parts would bound it.
+The entropy of the generated segment is about 241 (estimated), so the margin of 1.4 bytes cannot grow by much. Each batch has 1,900 bytes of votes and header, so
+the target is missed below about 60 payments per batch. A part's totals take 3.7 bytes per payment at 4 million chains per partition, and grow in proportion, so with 24 partitions it is also missed above about 5 million (both estimated).

@@ -40,6 +40,8 @@ payroll through a relay with 64 subscribers at 133,000 messages per batch (estim
 
 ## Limits that remain
 
+All three, and the incomplete record, were [fixed later](leader-watch.md).
+
 - A leader that stays inside the watch's excuses slows delivery until its term ends. So does one that starves a relay with subscribers while any stream has a backlog.
 - After a long outage the backlog leaves no room until it has drained, and a relay with a subscriber in that partition waits for as long.
 - Once a stream is full, payers in other partitions can still fill a relay's inbox with payments for it. At 10,000 the relay is congested for everybody.
