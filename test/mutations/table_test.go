@@ -91,8 +91,13 @@ var mutations = []mutation{
 	},
 	{
 		"voters accept the lost headers of a cold partition",
-		Substitution{"internal/ledger/v4/stream", `return header\.Timestamp < p\.notBefore`, `${0} && false`},
+		Substitution{"internal/ledger/v4/stream", `\) SetHeaderFilter\(.*\{`, `${0} filter = recovery.HeaderFilter{}`},
 		"internal/lab/sim", "TestProofOfALostBatchIsNotUsedAfterTheCutCheck", `certified prefixes of the stream`,
+	},
+	{
+		"voters need no retention notice",
+		Substitution{"internal/ledger/v4/stream", `!verifier\.IsCertified\(notice\)`, `${0} && false`},
+		"internal/lab/sim", "TestFaultyLeadersCannotUseALostBatchThatIsDatedAfterTheRestart", `certified prefixes of the stream|ack`,
 	},
 	{
 		"the cut check ignores accumulators",
