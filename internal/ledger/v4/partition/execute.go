@@ -251,7 +251,7 @@ func (e *Execution) sendMessages() error {
 	sender.streams, sender.outcomes = &e.streams, &e.outcomes
 	sender.keys = &e.keys
 	sender.backpressure, sender.totals = &e.backpressure, messageTotals{}
-	e.records = e.records[:0]
+	e.records, e.unverifiedCount = e.records[:0], 0
 	for index := range e.Batch.Blocks {
 		block := &e.Batch.Blocks[index]
 		messageCount, err := sender.sendBlock(block, digests)
@@ -260,6 +260,9 @@ func (e *Execution) sendMessages() error {
 		}
 		if err != nil {
 			return fmt.Errorf("chain %d: %w", block.Chain, err)
+		}
+		if e.changes[index].isUnverified() {
+			e.unverifiedCount++
 		}
 		digests = digests[len(block.Operations):]
 	}

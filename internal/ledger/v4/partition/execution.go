@@ -44,6 +44,8 @@ type Execution struct {
 
 	// changes has an element for each block.
 	changes []change
+	// unverifiedCount counts the changes for which isUnverified is true.
+	unverifiedCount int
 	// records holds the unfinished records of the checkpoints.
 	records []v4.Message
 	// leaves has an element for each checkpoint.
@@ -81,6 +83,8 @@ type change struct {
 	unfinished             v4.UnfinishedRef
 }
 
+func (c *change) isUnverified() bool { return !c.isExecuted || c.isRecordUnconfirmed }
+
 // executionScratch is memory that an execution needs only during one step.
 type executionScratch struct {
 	chains []protocol.ChainID
@@ -108,9 +112,11 @@ func (e *Execution) Streams() *stream.Update { return &e.streams }
 // ListExcluded returns, in order, the chains that a vote for e must exclude now: those with a block
 // that was taken on trust or a record that the node cannot confirm, or that have become unavailable since.
 func (e *Execution) ListExcluded() (excluded []protocol.ChainID) {
+	if e.unverifiedCount == 0 && e.partition.CountUnavailable() == 0 {
+		return nil // Each vote and the commit ask, by when the changes have left the cache.
+	}
 	for index := range e.changes {
-		c, chain := &e.changes[index], e.Batch.Blocks[index].Chain
-		if !c.isExecuted || c.isRecordUnconfirmed || e.partition.chains.checkAvailable(chain) != nil {
+		if chain := e.Batch.Blocks[index].Chain; e.changes[index].isUnverified() || e.partition.chains.checkAvailable(chain) != nil {
 			excluded = append(excluded, chain)
 		}
 	}
