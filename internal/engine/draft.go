@@ -9,6 +9,7 @@ type Drafter interface {
 	EncodeInput(input *BuildInput) []byte
 	// RebuildBatch is Build for a result of EncodeInput, and runs outside the loop like it. Its arguments may
 	// be arbitrary, and it ignores the digests of operations. If it succeeds, so would Execute for the result's body and header.
+	// The result has copies of the operations, and shares only what their fields refer to.
 	RebuildBatch(encodedInput []byte, operations []Request) (RebuiltBatch, error)
 }
 

@@ -113,6 +113,29 @@ func TestDamagedDraftGivesAnErrorOrBoundedInput(t *testing.T) {
 	require.Positive(t, errorCount)
 }
 
+func TestNextDraftReusesMemoryWithoutItsContent(t *testing.T) {
+	var store Store
+	buildDraft := func(height protocol.BatchHeight, requests []engine.Request) []engine.Request {
+		var parts partList
+		require.True(t, new(Writer).SendLast(height, requests, nil, nil, parts.sendPart))
+		parts[0].IsComplete = true
+		store.AddPart(&parts[0], height)
+		draft, recorder := store.FindDraft(height), new(inputRecorder)
+		require.NoError(t, draft.BuildBatch(recorder))
+		draft.Stage = StageBuilt
+		return recorder.operations
+	}
+	first := buildDraft(testHeight, newRequests(3))
+	second := buildDraft(testHeight+1, newRequests(3))
+	require.NotSame(t, first[0].Operation, second[0].Operation, "the first draft is not deleted yet")
+
+	store.DeleteThrough(testHeight)
+	freeze := &protocol.Operation{ID: first[0].Operation.ID, Kind: protocol.OperationFreeze}
+	third := buildDraft(testHeight+2, []engine.Request{{Operation: freeze}})
+	require.Same(t, first[0].Operation, third[0].Operation)
+	require.Equal(t, freeze, third[0].Operation)
+}
+
 func TestRunsCannotRepeatAnOperation(t *testing.T) {
 	const operationCount, runCount = 100, 2
 	content := codec.AppendCount(new(Writer).appendRequests(nil, newRequests(operationCount)), runCount)

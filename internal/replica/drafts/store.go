@@ -19,6 +19,23 @@ const MaxLagBatches = 16
 // Store holds the drafts that a voter has received and not applied. The zero Store is empty.
 type Store struct {
 	drafts map[protocol.BatchHeight]*Draft
+	// spare is from the last part of a deleted draft, for the next such part.
+	spare partMemory
+}
+
+// partMemory holds the decoded operations of a Part. A rebuilt batch has copies of them.
+type partMemory struct {
+	operations []protocol.Operation
+	requests   []engine.Request
+}
+
+// maxSpareOperations keeps a burst from occupying memory for long.
+const maxSpareOperations = 1024
+
+func (m *partMemory) reset(count int) {
+	m.operations, m.requests = slices.Grow(m.operations[:0], count)[:count], slices.Grow(m.requests[:0], count)[:count]
+	clear(m.operations)
+	clear(m.requests)
 }
 
 // Stage is how far a Draft has come.
@@ -51,6 +68,7 @@ type Draft struct {
 // Part is one received part. It is decoded when it is first needed.
 type Part struct {
 	reader   *codec.Reader
+	memory   partMemory
 	requests []engine.Request
 }
 
@@ -74,6 +92,7 @@ func (s *Store) AddPart(received *consensus.DraftPart, nextHeight protocol.Batch
 	draft.parts[received.Index] = &Part{reader: codec.NewReader(received.Content)}
 	if received.IsComplete {
 		draft.Stage = StageComplete
+		draft.parts[received.Index].memory, s.spare = s.spare, partMemory{}
 	}
 	return draft.parts[received.Index]
 }
@@ -96,6 +115,11 @@ func (s *Store) FindBuilt(header *protocol.Header) *Draft {
 
 // DeleteThrough deletes the drafts up to height.
 func (s *Store) DeleteThrough(height protocol.BatchHeight) {
+	if draft := s.drafts[height]; draft != nil && draft.Stage >= StageBuilt {
+		if last := draft.parts[len(draft.parts)-1]; last != nil && cap(last.memory.operations) <= maxSpareOperations {
+			s.spare = last.memory
+		}
+	}
 	maps.DeleteFunc(s.drafts, func(other protocol.BatchHeight, _ *Draft) bool { return other <= height })
 }
 
@@ -106,8 +130,8 @@ func (p *Part) decodeRequests() []engine.Request {
 		return p.requests
 	}
 	const minRequestBytes = len(protocol.PublicKey{}) + len(protocol.OperationID{})
-	operations := make([]protocol.Operation, reader.ReadCount(min(MaxOperations, reader.Remaining()/minRequestBytes)))
-	requests := make([]engine.Request, len(operations))
+	p.memory.reset(reader.ReadCount(min(MaxOperations, reader.Remaining()/minRequestBytes)))
+	operations, requests := p.memory.operations, p.memory.requests
 	var legs codec.Arena[protocol.Leg]
 	legs.Reserve(len(operations))
 	for index := range operations {
@@ -153,14 +177,17 @@ func (p *Part) ListChecks(network protocol.Hash, isAssigned func(protocol.Hash) 
 
 // BuildBatch sets d.Rebuilt and d.Evidence, once. It may run outside the loop while no other call uses d.
 func (d *Draft) BuildBatch(drafter engine.Drafter) error {
-	lists := make([][]engine.Request, len(d.parts))
+	var numbered []engine.Request
 	for index, part := range d.parts {
 		if part == nil {
 			return fmt.Errorf("draft lacks part %d", index)
 		}
-		lists[index] = part.decodeRequests()
+		if index == 0 {
+			numbered = slices.Clip(part.decodeRequests())
+		} else {
+			numbered = append(numbered, part.decodeRequests()...)
+		}
 	}
-	numbered := slices.Concat(lists...)
 	last := d.parts[len(d.parts)-1].reader
 	operations := make([]engine.Request, 0, min(len(numbered), MaxOperations))
 	// A repeated operation would multiply the work that the size of a draft allows.
