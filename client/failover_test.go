@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
 // newBusyPipeline returns a pipeline with count submissions in flight, and why its session was canceled.
@@ -95,4 +97,15 @@ func TestFlushIntervalGrowsBeforeTheFirstResult(t *testing.T) {
 	require.Zero(t, p.getFlushInterval(sentAt))
 	require.Equal(t, 5*time.Millisecond, p.getFlushInterval(sentAt.Add(60*time.Millisecond)))
 	require.Equal(t, maxFlushInterval, p.getFlushInterval(sentAt.Add(time.Second)))
+}
+
+func TestPipelineWithOnlyCreditQueriesHasAFlushInterval(t *testing.T) {
+	p, _ := newBusyPipeline(0)
+	for tag := range uint64(4 * latencySmoothingFactor) {
+		waiting := &submission{operation: &Operation{}, answer: &cairnv1.SubmitResult{Credits: make([]*cairnv1.CreditResult, 2)}}
+		p.inFlight[tag] = &request{submission: waiting, tag: tag, sentAt: time.Now().Add(-200 * time.Millisecond)}
+		p.handleResponse(nil, &cairnv1.SubmitStreamResponse{Credits: []*cairnv1.CreditResult{{Tag: tag}}})
+	}
+
+	require.Equal(t, maxFlushInterval, p.getFlushInterval(time.Now()))
 }

@@ -56,7 +56,9 @@ type pipeline struct {
 	lastSlowNodeAt time.Time
 	// typicalLatency is a moving average over the sessions. It is high if the validators are far apart.
 	typicalLatency time.Duration
-	lag            lagChecker
+	// typicalCreditLatency is the same for credit queries, which may be all that a pipeline carries.
+	typicalCreditLatency time.Duration
+	lag                  lagChecker
 	// tickTime is that of the latest handleTick.
 	tickTime time.Time
 }

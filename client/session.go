@@ -138,7 +138,7 @@ func (p *pipeline) sendRequests(ctx context.Context, stream *submitStream) error
 func (p *pipeline) getFlushInterval(now time.Time) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	latency := max(p.typicalLatency, p.measureOldestWait(now)/2)
+	latency := max(p.typicalLatency, p.typicalCreditLatency, p.measureOldestWait(now)/2)
 	return cmp.Or(p.flushInterval, min(latency/flushesPerResult, maxFlushInterval))
 }
 
@@ -218,6 +218,9 @@ func (p *pipeline) handleResponse(endpoint *nodepool.Endpoint, response *cairnv1
 	}
 	for _, credit := range response.Credits {
 		completed = append(completed, p.takeAnswered(now, credit.Tag, credit.Error))
+	}
+	if len(response.Credits) > 0 {
+		p.typicalCreditLatency += (min(p.session.answerLatency, slowResultLatency) - p.typicalCreditLatency) / latencySmoothingFactor
 	}
 	p.mutex.Unlock()
 

@@ -108,8 +108,9 @@ func isWithin[T cmp.Ordered](value, low, high T) bool { return value >= low && v
 type Synthetic struct {
 	profile                    Profile
 	senders, merchants, relays []client.ChainID
-	// isShardSender tells, by index in senders, whose payments this shard submits.
-	isShardSender []bool
+	// shardSenders has a bit for each of senders, which is set if this shard submits its payments.
+	// Every shard reads it for every payment, so it should fit the processor's cache.
+	shardSenders []uint64
 	// cumulativeWeights holds the running total of the merchants' Zipf weights.
 	cumulativeWeights []float64
 	// accountsChecksum covers the IDs from which the chains were chosen.
@@ -157,9 +158,11 @@ func NewSynthetic(profile Profile, accounts []Account) (*Synthetic, error) {
 	}
 	// Shards take equal ranges of the senders in partition order. Each then submits to
 	// few nodes, so the number of messages does not grow with the number of shards.
-	s.isShardSender = make([]bool, len(s.senders))
+	s.shardSenders = make([]uint64, len(s.senders)/64+1)
 	for position, index := range slices.Concat(senderIndexes[:]...) {
-		s.isShardSender[index] = position*profile.ShardCount/len(s.senders) == profile.ShardIndex
+		if position*profile.ShardCount/len(s.senders) == profile.ShardIndex {
+			s.shardSenders[index/64] |= 1 << (index % 64)
+		}
 	}
 	// The top sender pays its share from one balance.
 	usableBalance := totalBalance / (1 + profile.TopSenderShare*float64(len(s.senders)-1))
@@ -231,12 +234,14 @@ func (s *Synthetic) isShardPayment(index int) bool {
 		return true
 	}
 	senderIndex, _ := s.drawSender(index)
-	return s.isShardSender[senderIndex]
+	return s.isShardSender(senderIndex)
 }
+
+func (s *Synthetic) isShardSender(index int) bool { return s.shardSenders[index/64]>>(index%64)&1 == 1 }
 
 func (s *Synthetic) listShardSenders() (senders []client.ChainID) {
 	for index, sender := range s.senders {
-		if s.isShardSender[index] {
+		if s.isShardSender(index) {
 			senders = append(senders, sender)
 		}
 	}
