@@ -8,14 +8,20 @@ import (
 	"github.com/corvane-pay/cairn/internal/replica/consensus"
 )
 
-// maxEarlyJobs covers the batch that is voted on and the next.
-const maxEarlyJobs = 2
+const (
+	// maxEarlyJobs covers the batch that is voted on and the next.
+	maxEarlyJobs = 2
+	// Fewer than minPartialGroup checks wait for the draft's next part, because each group costs as much as 40 more signatures.
+	minPartialGroup = 192
+)
 
 // earlyJob checks the signature list, or the parts of the draft, before the proposal of its height arrives.
 // Its leader may be faulty, so a result counts only for the same key, digest and signature.
 type earlyJob struct {
 	sender protocol.PublicKey
 	groups []*signatureJob
+	// waiting is nil, or the last of groups if that has not started.
+	waiting *signatureJob
 	// checks maps a digest to its check. checkCount also counts repeated digests.
 	checks     map[protocol.Hash]earlyCheck
 	checkCount int
@@ -53,7 +59,11 @@ func (s *signatureStage) startEarlyJob(list *consensus.SignatureList, isVerified
 		job = &earlyJob{sender: list.Sender, checks: make(map[protocol.Hash]earlyCheck, len(list.Checks))}
 		s.early[list.Height] = job
 	}
-	group := &signatureJob{checks: list.Checks[:0]}
+	if job.waiting == nil {
+		job.waiting = &signatureJob{checks: list.Checks[:0]}
+		job.groups = append(job.groups, job.waiting)
+	}
+	group := job.waiting
 	for _, check := range list.Checks {
 		if _, isKnown := job.findCheck(check); !isKnown && !isVerified(check) && job.checkCount < consensus.MaxListedSignatures {
 			job.checks[check.Digest] = earlyCheck{group, len(group.checks)}
@@ -61,8 +71,17 @@ func (s *signatureStage) startEarlyJob(list *consensus.SignatureList, isVerified
 			job.checkCount++
 		}
 	}
-	job.groups = append(job.groups, group)
-	s.startJob(group)
+	if !list.IsPartial || len(group.checks) >= minPartialGroup {
+		s.startWaitingGroup(job)
+	}
+}
+
+// startWaitingGroup accepts a nil job.
+func (s *signatureStage) startWaitingGroup(job *earlyJob) {
+	if job != nil && job.waiting != nil {
+		s.startJob(job.waiting)
+		job.waiting = nil
+	}
 }
 
 // takeEarlyJob returns the job for height, or nil. Only one validation gets it, because that may cancel it.
@@ -70,6 +89,7 @@ func (s *signatureStage) takeEarlyJob(height protocol.BatchHeight) *earlyJob {
 	s.validatedHeight = height
 	job := s.early[height]
 	delete(s.early, height)
+	s.startWaitingGroup(job)
 	return job
 }
 

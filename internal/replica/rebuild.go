@@ -27,6 +27,7 @@ func (b *rebuilder) handlePart(received *consensus.DraftPart) {
 	part := b.AddPart(received, r.ledger.NextHeight())
 	if part != nil && received.MustCheckSignature != nil && !r.shedder.shouldShed(&r.follower.applied.Header) {
 		list := consensus.SignatureList{Height: received.Height, Sender: received.Sender, Checks: part.ListChecks(r.network.ID, received.MustCheckSignature)}
+		list.IsPartial = !received.IsComplete
 		r.signatures.startEarlyJob(&list, r.mempool.IsSignatureVerified)
 	}
 }

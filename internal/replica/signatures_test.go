@@ -100,3 +100,36 @@ func TestPeerThatForwardsInvalidSignaturesSpoilsNoOtherGroup(t *testing.T) {
 		}
 	}
 }
+
+func TestSmallPartsOfADraftAreCheckedInOneGroup(t *testing.T) {
+	for name, test := range map[string]struct {
+		partSizes, expectedSizes []int
+		isComplete               bool
+	}{
+		"small parts":       {[]int{60, 70, 10}, []int{140}, true},
+		"a large part":      {[]int{10, minPartialGroup, 20, 30}, []int{10 + minPartialGroup, 50}, true},
+		"a lost final part": {[]int{60, 70}, []int{130}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			scheduler, recorder := eventloop.NewScheduler(1, time.Unix(0, 0)), &groupRecorder{Scheme: protocol.Ed25519}
+			verifier, err := protocol.NewVerifier(protocoltest.NewCommittee(4, 1).Genesis, recorder, nil)
+			require.NoError(t, err)
+			stage := signatureStage{loop: scheduler.NewLoop(), verifier: verifier, onJobDone: func() {}}
+			for part, size := range test.partSizes {
+				list := consensus.SignatureList{Height: 1, IsPartial: !test.isComplete || part < len(test.partSizes)-1}
+				for index := range size {
+					list.Checks = append(list.Checks, protocol.SignatureCheck{Digest: protocol.Hash{byte(part), byte(index)}})
+				}
+				stage.startEarlyJob(&list, func(protocol.SignatureCheck) bool { return false })
+			}
+
+			require.True(t, scheduler.RunUntil(time.Second, stage.takeEarlyJob(1).isDone))
+
+			var sizes []int
+			for _, group := range recorder.groups {
+				sizes = append(sizes, len(group))
+			}
+			require.ElementsMatch(t, test.expectedSizes, sizes)
+		})
+	}
+}

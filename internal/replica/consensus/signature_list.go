@@ -26,6 +26,8 @@ type SignatureList struct {
 	// Sender is the leader that wrote the list, and not its forwarder.
 	Sender protocol.PublicKey
 	Checks []protocol.SignatureCheck
+	// IsPartial reports that more checks for Height will probably follow.
+	IsPartial bool
 }
 
 // signatureListMessage needs a recipient for which Config.HasCurrentWireVersion holds.
