@@ -66,8 +66,18 @@ var mutations = []mutation{
 	},
 	{
 		"a listed signature counts for another key or signature",
-		Substitution{replicaDirectory, ` && early\.group\.checks\[early\.index\] == check`, ``},
+		Substitution{replicaDirectory, ` && early\.group\.checks\[early\.index\]\.IsSameCheck\(&check\)`, ``},
 		replicaDirectory, "TestVerdictDependsOnTheExecutedSignatureAndNotOnTheListedOne/valid_only_in_the_list", `Expected error with "invalid signature" in chain but got nil`,
+	},
+	{
+		"a leader prepares vouched signatures of its share without a check",
+		Substitution{replicaDirectory, `return p\.share\.isDone && `, `return true || p.share.isDone && `},
+		simulatorDirectory, "TestFalseVouchersFailOneRoundAndCertifyNothing", `audit: operation`,
+	},
+	{
+		"a hint may have the wrong sign",
+		Substitution{"internal/protocol", `x\.IsNegative\(\) != `, `false && ${0}`},
+		"internal/protocol", "TestEveryAcceptedHintGivesTheDecompressedPoint", `encoding .*, hint`,
 	},
 	{
 		"no signature check of a chain that is repaired before the vote",

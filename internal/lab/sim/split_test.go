@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/corvane-pay/cairn/internal/protocol"
+	"github.com/corvane-pay/cairn/internal/replica/consensus"
 )
 
 // runForgeryScenario makes Byzantine leaders forge one owner signature in each batch.
@@ -54,26 +55,41 @@ func TestExemptMembersCannotCertifyForgedOwnerSignature(t *testing.T) {
 	}
 }
 
-// With the votes of the Byzantine members, the prepare vote of a leader in their half would complete a lock.
+// The attack starts when the only correct member of the Byzantine members' half leads. Its prepare vote would complete a lock.
 func TestFalseVouchersFailOneRoundAndCertifyNothing(t *testing.T) {
 	t.Parallel()
 	if getVersion() < protocol.Version4 {
 		t.Skip("vouchers need protocol version 4")
 	}
+	failedRoundCount := 0
 	for seed := range uint64(4) {
 		chosen, half := drawScenario(seed, getVersion()), protocol.Half(1)
 		chosen.validatorCount, chosen.partitionCount, chosen.byzantineCount, chosen.byzantineHalf = 7, 1, 2, &half
-		chosen.faults, chosen.falseVoucherTime, chosen.loadDuration = nil, 6*time.Second, 9*time.Second
+		chosen.faults, chosen.falseVoucherTime, chosen.loadDuration, chosen.leaderTerm = nil, time.Hour, 20*time.Second, 2*time.Second
 		chosen.maxNetworkDelay, chosen.maxDiskDelay, chosen.options.Proposals.SplitMinOperations = time.Millisecond, time.Millisecond, 1
 		s := newSimulation(seed, chosen, nil)
-		countRoundChanges := func() uint64 {
-			return s.listNodes((*node).isHonest)[0].process.getReplica(0).Status().Consensus.Counters.RoundChanges
+		isTarget := func(n *node) bool {
+			return n.isHonest() && protocol.GetMemberHalf(protocol.MemberIndex(n.index)) == half
 		}
-		var countBefore uint64
-		s.scheduler.Schedule(chosen.falseVoucherTime, func() { countBefore = countRoundChanges() })
-		report, err := s.runScenario()
+		var target *node
+		var before consensus.Counters
+		var awaitTarget func()
+		awaitTarget = func() {
+			target = s.listNodes(isTarget)[0]
+			if before = target.process.getReplica(0).Status().Consensus.Counters; before.SplitProposals > 0 {
+				s.scenario.falseVoucherTime = s.getElapsed()
+			} else {
+				s.scheduler.Schedule(10*time.Millisecond, awaitTarget)
+			}
+		}
+		s.scheduler.Schedule(3*time.Second, awaitTarget)
+
+		_, err := s.runScenario()
+
 		require.NoError(t, err, "seed %d", seed)
-		require.Greater(t, report.Counters[eventFalseVoucher], 5, "seed %d", seed)
-		require.Equal(t, countBefore+1, countRoundChanges(), "seed %d", seed)
+		roundChangeCount := int(target.process.getReplica(0).Status().Consensus.Counters.RoundChanges - before.RoundChanges)
+		require.LessOrEqual(t, roundChangeCount, 1, "seed %d", seed)
+		failedRoundCount += roundChangeCount
 	}
+	require.Positive(t, failedRoundCount)
 }
