@@ -49,6 +49,8 @@ All measured on version 4, with no violation.
 | The simulator's 16 fixed disasters, with one and two nodes per validator | 600 runs, from seed 453000 |
 | Two drawn disasters in a row, with two nodes per validator and a resume whenever the network demands one | 600 seeds from 452000, with 669 resumes |
 
+After the cut check's last changes, the 23 searches passed again. So did 80 more drawn seeds and 20 for each fixed disaster, from 910000, and 40 runs with a faulty witness.
+
 The simulator has no history stores. An archive that lacks the last batches stands for an unreadable one, and the process tests in `test/archive` cover real stores.
 
 ## Size
