@@ -14,6 +14,8 @@ MEMORY_NETWORKS ?= $(shell echo $$(($(CORES) < 8 ? $(CORES) : 8)))
 # The networks of these packages are always on disk. The others use MEMORY_DIRECTORY, if the machine has one with 32 GiB free.
 DISK_PACKAGES := /test/(promises|scenarios|upgrade)$$
 MEMORY_DIRECTORY ?= $(shell df -Pk /dev/shm 2>/dev/null | awk 'NR == 2 && $$4 >= 32 * 1024 * 1024 { print "/dev/shm" }')
+# Under the race detector, the simulator's package needs about an hour of CPU time. See journal/tests-on-two-cores.md.
+UNIT_TEST_TIMEOUT ?= $(shell echo $$(($(CORES) < 8 ? 360 : 90)))m
 FUZZ_TIME ?= 5000x
 PYTHON_TOOLS := bin/tools/python
 # Each script of a known bug gets three cores.
@@ -32,7 +34,7 @@ test: test-unit test-process
 
 # Package tests and the simulator's fixed seeds, under the race detector.
 test-unit:
-	$(GO) test -race -timeout 90m $$($(GO) list ./... | grep -v /test/)
+	$(GO) test -race -timeout $(UNIT_TEST_TIMEOUT) $$($(GO) list ./... | grep -v /test/)
 
 # Scenarios on real processes, sockets and disks.
 test-process:

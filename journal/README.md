@@ -219,6 +219,7 @@ An entry without a note applies to every protocol version. The code of versions 
 | [Review of the test changes for protocol version 2](test-changes-version-2.md) | |
 | [Tests that changed with the fixes for protocol version 3](test-changes-version-3.md) | |
 | [The promises of version 4, and their independent check](promises-of-version-4.md) | Version 4 and the upgrade |
+| [The tests on two cores](tests-on-two-cores.md) | |
 | [Test networks](test-networks.md) | |
 | [Load generator and benchmarks](load-generator.md) | |
 | [Stalls of the load generator](generator-stalls.md) | |

@@ -15,11 +15,11 @@ Three other tests had [earlier](../test-changes.md) [fixes](../voter-benchmark.m
 
 ## Failures on two overloaded cores
 
-Each failed once while other networks or test binaries shared its two cores. None is fixed, and no limit was changed.
+Each failed once while other networks or test binaries shared its two cores. No limit was changed.
 
 | Test | Failure | What is known |
 |---|---|---|
 | `TestHistoryStoreIsVerifiedByPeriod` | `archive verify` exceeded 2 minutes | It advanced throughout. The same store later took 5 s, with 3 s of CPU time. |
 | `TestNetworkIsRebuiltFromTheStoreAfterEveryMachineIsLost` | The recovery discarded no batch of partition 0 | The test assumes that the two deleted segments hold debits that partition 0 has stored as credits. A load that has ended, or late uploads of partition 0, would break that. Neither is proven. |
-| `TestLogOfAStoppedChainFillsTheDiskAndARestartPrunesIt` | The disk was not full within 2 minutes | It was full after 120.1 s. That time depends on the rate of the load. |
+| `TestLogOfAStoppedChainFillsTheDiskAndARestartPrunesIt` | The disk was not full within 2 minutes | It was full after 120.1 s. That time depends on the rate of the load. [Fixed since](../tests-on-two-cores.md). |
 | `TestResultsAreConfirmedInGroupsWhenABlockTimesOut` | 1,008 lookups, expected fewer than 64 | By reading, lookups follow a group confirmation that fails, or a download that fails with another error than a timeout. The run has no record of either. |

@@ -2,6 +2,7 @@ package scenarios
 
 import (
 	"os"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/corvane-pay/cairn/client"
 	"github.com/corvane-pay/cairn/internal/lab/localnet"
 	"github.com/corvane-pay/cairn/internal/lab/testnet"
+	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/test/harness"
 )
 
@@ -45,7 +47,8 @@ func TestNodeOpensAndPrunesWithAThousandthOfItsDiskFree(t *testing.T) {
 func TestLogOfAStoppedChainFillsTheDiskAndARestartPrunesIt(t *testing.T) {
 	const freeBytes = 8 << 20
 	s, nodes, filler := startOnSmallDisk(t)
-	stoppedChain := s.listQuietChains(0)[0]
+	chains := s.listQuietChains(0)
+	stoppedChain, payer, recipient := chains[0], chains[1], chains[2]
 	s.stopChain(nodes, stoppedChain)
 	stopHeight := s.getStatus(t, nodes[0]).Partitions[0].BatchHeight
 	waitForStatusText := func(expected string) {
@@ -61,6 +64,12 @@ func TestLogOfAStoppedChainFillsTheDiskAndARestartPrunesIt(t *testing.T) {
 	require.NoError(t, syscall.Fallocate(int(filler.Fd()), 0, 0, int64(usage.AvailBytes)-freeBytes))
 
 	waitForStatusText("admitting no operations: the disk has")
+	// The rate of the load depends on the cores, so large transfers supply the bytes.
+	legs := slices.Repeat([]client.Leg{{Recipient: recipient, Amount: 1, Reference: make([]byte, protocol.MaxReferenceBytes)}}, 200)
+	for sentBytes := 0; !s.getStatus(t, nodes[0]).DiskFull; sentBytes += len(legs) * protocol.MaxReferenceBytes {
+		require.Less(t, sentBytes, 4*freeBytes, "the log of the stopped chain has not filled the disk")
+		s.submitOperation(client.NewTransfer(payer, legs...), client.WaitCredited)
+	}
 	waitForStatusText(syscall.ENOSPC.Error())
 	require.LessOrEqual(t, s.getStatus(t, nodes[0]).Partitions[0].Log.FirstBatchHeight, stopHeight)
 
