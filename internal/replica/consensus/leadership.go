@@ -82,7 +82,7 @@ func (l *leadership) fillLeadership(header *protocol.Header, next *protocol.Epoc
 	rules := l.newTermRules(header, next, l.position.Round)
 	header.Leadership = rules.current
 	if choices := l.listLeaderChoices(rules); len(choices) > 0 {
-		header.Leadership = rules.startTerm(l.chooseLeader(choices))
+		header.Leadership = rules.startTerm(l.chooseLeader(choices, computeSlot(header, next)))
 	}
 }
 
@@ -150,15 +150,19 @@ func (l *leadership) isHandoverDue() bool {
 	}) > 0
 }
 
-// chooseLeader returns the first of the best ranked choices. If all rank alike, that is plain rotation.
-func (l *leadership) chooseLeader(choices []protocol.MemberIndex) protocol.MemberIndex {
+// chooseLeader returns the first of the best ranked choices for a term in slot. If all rank alike, that is plain rotation.
+func (l *leadership) chooseLeader(choices []protocol.MemberIndex, slot protocol.Timestamp) protocol.MemberIndex {
 	if len(choices) == 1 {
 		return choices[0] // At an epoch switch, this index is one of the next committee.
 	}
 	medianLoad := l.reports.computeMedianLoad()
+	compareHosts := l.newHostComparison(slot, medianLoad)
 	return slices.MinFunc(choices, func(first, second protocol.MemberIndex) int {
 		rank := l.rankMember(first, medianLoad)
 		order := cmp.Compare(rank, l.rankMember(second, medianLoad))
+		if order == 0 && rank == rankFit {
+			return compareHosts(first, second)
+		}
 		if order == 0 && rank == rankSlow {
 			return cmp.Compare(l.missRates[first], l.missRates[second])
 		}
@@ -167,6 +171,28 @@ func (l *leadership) chooseLeader(choices []protocol.MemberIndex) protocol.Membe
 		}
 		return order
 	})
+}
+
+// newHostComparison returns the order of the fit members for a term in slot. On busy hosts a leader's speed follows its idle CPU
+// time, so the least loaded comes first. All partitions choose at the start of a slot, and would then name the same member.
+// Each therefore prefers its own group of the members, which changes with the slot. See journal/capacity.md.
+func (l *leadership) newHostComparison(slot protocol.Timestamp, medianLoad int) func(first, second protocol.MemberIndex) int {
+	if len(l.committee.keys) < minMembersToSkipSlow || medianLoad < minComparedLoad {
+		return func(_, _ protocol.MemberIndex) int { return 0 }
+	}
+	groupCount := uint64(1)
+	if l.config.ListHostedTips != nil && len(l.config.ListHostedTips()) > 1 {
+		groupCount = uint64(min(l.network.PartitionCount, len(l.committee.keys)))
+	}
+	ownGroup := (uint64(l.config.Partition) + uint64(slot)) % groupCount
+	computeScore := func(member protocol.MemberIndex) int {
+		score := cmp.Or(l.reports.getLoad(member), medianLoad)
+		if uint64(member)%groupCount != ownGroup {
+			score += maxLoadPercent
+		}
+		return score
+	}
+	return func(first, second protocol.MemberIndex) int { return cmp.Compare(computeScore(first), computeScore(second)) }
 }
 
 func (l *leadership) rankMember(member protocol.MemberIndex, medianLoad int) leaderRank {

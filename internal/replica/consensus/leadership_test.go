@@ -128,7 +128,7 @@ func TestUnfitMembersDoNotLead(t *testing.T) {
 	for name, makeUnfit := range map[string]func(*node){
 		"withdrawn":     func(n *node) { n.machine.SetReadyToLead(n.getTime(), false) },
 		"busy":          func(n *node) { n.machine.SetLoad(90) },
-		"slow host":     func(n *node) { n.machine.SetLoad(55) },
+		"slow host":     func(n *node) { n.machine.SetLoad(35) },
 		"collects soon": func(n *node) { n.machine.SetGCForecast(GCSoon) },
 		"slow": func(n *node) {
 			n.cluster.getDelay = func(from, _ *node) time.Duration {
@@ -143,7 +143,7 @@ func TestUnfitMembersDoNotLead(t *testing.T) {
 			t.Parallel()
 			c := launchWithShortTerms(t, memberCount)
 			for _, n := range c.nodes {
-				n.machine.SetLoad(30 + n.index)
+				n.machine.SetLoad(10 + n.index)
 				if isUnfit(n) {
 					n.scheduleInput(0, func() { makeUnfit(n) })
 				}

@@ -57,6 +57,8 @@ const (
 	busyLoadExcess = 25
 	// slowLoadExcess is the same for a slow host, which needs more of its CPU time for the work that all members do.
 	slowLoadExcess = 8
+	// minComparedLoad is the median load from which the least loaded member leads. Below it every host has cores to spare.
+	minComparedLoad = 30
 	maxLoadPercent = 100
 	// earlyVoteGroupSize votes are verified together while their collector waits for more, so that few remain when the last arrives.
 	earlyVoteGroupSize = 8

@@ -114,7 +114,7 @@ func TestLeadersThatResignTogetherNameDifferentSuccessors(t *testing.T) {
 		machine.config.ListHostedTips = func() []*protocol.Header { return []*protocol.Header{&otherTip} }
 		rules := &termRules{committee: machine.committee, header: &header, next: machine.committee.record, current: protocol.Leadership{Leader: leader}}
 		rules.current.PastLeaders.Add(leader)
-		return machine.leadership.chooseLeader(machine.leadership.listLeaderChoices(rules))
+		return machine.leadership.chooseLeader(machine.leadership.listLeaderChoices(rules), 0)
 	}
 	first := machine.committee.self
 	for step := uint64(1); step < 4; step++ {

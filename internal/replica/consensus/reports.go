@@ -20,6 +20,8 @@ type reportSet struct {
 	ownOverflow reportOverflow
 	changed     bool
 	sendTime    time.Time
+	// loadRecipient is the leader that has last received the node's load.
+	loadRecipient protocol.MemberIndex
 	// withdrawalTime is when the node first sent its current withdrawal, or zero.
 	withdrawalTime time.Time
 	// withdrawalHeight is the last height whose proposal may precede the arrival of that withdrawal, or which follows one that this node leads.
@@ -224,7 +226,16 @@ func (r *reportSet) updateReports() {
 	concernsAll := r.changed || len(own.unavailable) > 0 || own.marginMissed || own.withdrawn || r.suspectsTerm(own)
 	// A member with an unavailable chain needs to know who runs it.
 	confirmsChains := r.anyUnavailable && r.knowsOwnChains
-	if !r.committee.isMember || !concernsAll && !confirmsChains && own.loadPercent == 0 || !r.startInterval(&r.sendTime, interval) {
+	if !r.committee.isMember || !concernsAll && !confirmsChains && own.loadPercent == 0 {
+		return
+	}
+	// A new leader that is slow chooses its successor within a few batches, and must know the loads by then.
+	isNewLeader := r.loadRecipient != r.leader && !concernsAll && !confirmsChains
+	r.loadRecipient = r.leader
+	if isNewLeader {
+		r.sendTime = time.Time{}
+	}
+	if !r.startInterval(&r.sendTime, interval) {
 		return
 	}
 	if own.withdrawn && r.withdrawalTime.IsZero() {

@@ -119,11 +119,12 @@ func (t *proposalTree) estimateForwardingDelay() time.Duration {
 }
 
 // listForwarderCandidates returns the near members that have voted on the previous batch. Their
-// order changes with the height, and slow members come last.
+// order changes with the height, and slow or busy members come last.
 func (t *proposalTree) listForwarderCandidates() []protocol.MemberIndex {
 	var candidates, slowCandidates []protocol.MemberIndex
 	c := t.committee
 	order := newRotation(len(c.keys))
+	otherLeaders, medianLoad := t.findOtherLeaders(), t.reports.computeMedianLoad()
 	for step := range order.size {
 		member := order.getSuccessor(c.self, uint64(t.position.Height)*uint64(c.countForwarders())+step)
 		if member == c.self || t.activity.isUnreachable(member) || t.activity.members[member].lastVoteHeight < t.tip.Header.Height {
@@ -136,7 +137,8 @@ func (t *proposalTree) listForwarderCandidates() []protocol.MemberIndex {
 		if t.getRoundTrip(member) > t.config.Proposals.ForwarderWait/forwarderRoundTripDivisor {
 			continue
 		}
-		if t.leadership.missesCertificates(member) {
+		isBusy := medianLoad >= minComparedLoad && (otherLeaders.Contains(member) || t.reports.getLoad(member) >= medianLoad+slowLoadExcess)
+		if isBusy || t.leadership.missesCertificates(member) {
 			slowCandidates = append(slowCandidates, member)
 		} else {
 			candidates = append(candidates, member)
