@@ -31,8 +31,8 @@ type Options struct {
 	MaintenanceInterval time.Duration
 	// CensorshipTimeout is how long a leader with spare capacity may leave out an operation.
 	CensorshipTimeout time.Duration
-	// ShedBelowSpareCores is the number of spare cores below which a node that leads one partition defers the
-	// owner signatures of the others. With 0 it never does. See journal/shedding-checks.md.
+	// ShedBelowSpareCores is the number of spare cores below which a node defers the owner signatures of
+	// batches that need no prepare vote from it. With 0 it never does. See journal/shedding-checks.md.
 	ShedBelowSpareCores float64
 	// TrustsVouchers lets a leader propose the transfers that their entry nodes have checked. See journal/vouchers.md.
 	TrustsVouchers bool
@@ -63,7 +63,7 @@ func DefaultOptions() Options {
 		MaxPendingBytes:      32 << 20,
 		MaintenanceInterval:  500 * time.Millisecond,
 		CensorshipTimeout:    3 * time.Second,
-		ShedBelowSpareCores:  0.8,
+		ShedBelowSpareCores:  0.5,
 		TrustsVouchers:       true,
 		FetchTimeout:         time.Second,
 		FetchBytes:           4 << 20,

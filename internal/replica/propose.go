@@ -109,6 +109,7 @@ func (r *Replica) prepareBuild(height protocol.BatchHeight, round protocol.Round
 	}
 	r.policy.RecordProposal(r.config.Loop.Now())
 	r.timing.Record(timing.BuildStarted, height)
+	r.shedder.promptHeight = height
 	// A leader that cannot serve a chain with waiting work ends its term.
 	mustSkip, mustResign := r.machine.NewSkipFilter(), false
 	skipChain := func(id protocol.ChainID) bool {

@@ -7,15 +7,21 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol"
 )
 
-// sheddingSuspension follows a batch whose lock was late, and may have needed this node's vote.
-const sheddingSuspension = time.Second
+const (
+	// sheddingSuspension follows a batch whose lock was late, and may have needed this node's vote.
+	sheddingSuspension = time.Second
+	// A node whose checks end after the lock repeats them in probeBatches of every probePeriodBatches, until one ends before it.
+	probeBatches, probePeriodBatches = 8, 32
+)
 
-// checkShedder spares a busy host that leads one partition the owner signatures of the others. Its prepare votes would usually
-// be too late for their locks, and a lock makes the check unnecessary. It never votes without one of the two. See journal/shedding-checks.md.
+// checkShedder spares a busy host the owner signatures of batches that get their locks without it: while it leads another partition, or its
+// prepare votes are too late. A lock makes the check unnecessary, and the node never votes without one of the two. See journal/shedding-checks.md.
 type checkShedder struct {
 	config *Config
 	// lateLockTime is when a deferred check last had to start.
 	lateLockTime time.Time
+	// promptHeight is that of the latest batch that the node has proposed, or has validated before its lock.
+	promptHeight protocol.BatchHeight
 }
 
 // shouldShed reports whether to defer the checks of the batch that follows parent.
@@ -32,7 +38,8 @@ func (s *checkShedder) shouldShed(parent *protocol.Header) bool {
 	if !isMember || parent.Epoch != epoch.Epoch || parent.Leadership.Active.Count()-max(config.HostedPartitionCount, len(tips)) < epoch.Margin() {
 		return false
 	}
-	return slices.ContainsFunc(tips, func(tip *protocol.Header) bool {
+	isLate := parent.Height > s.promptHeight && (parent.Height-s.promptHeight)%probePeriodBatches >= probeBatches
+	return isLate || slices.ContainsFunc(tips, func(tip *protocol.Header) bool {
 		return tip.Partition != config.Partition && tip.NextEpoch() == epoch.Epoch && tip.Leadership.Leader == self
 	})
 }

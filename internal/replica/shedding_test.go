@@ -82,3 +82,24 @@ func TestVersion4SheddingVotersCertifyNoForgedSignature(t *testing.T) {
 
 	require.Error(t, leader.submitOperation(forged).Err)
 }
+
+func TestVersion4BusyVoterShedsOnlyWhileItsChecksEndAfterTheLock(t *testing.T) {
+	leader, voter, _ := launchSheddingCluster(t, 1, func(*Config) {})
+	voter.config.ListHostedTips = func() []*protocol.Header { return nil }
+	payContinuously(leader, voter, 5)
+	parent := voter.follower.applied.Header
+	require.False(t, voter.shedder.shouldShed(&parent))
+
+	var shedCounts [2]int
+	for offset := range protocol.BatchHeight(2 * probePeriodBatches) {
+		parent.Height = voter.shedder.promptHeight + offset
+		if voter.shedder.shouldShed(&parent) {
+			require.GreaterOrEqual(t, offset%probePeriodBatches, protocol.BatchHeight(probeBatches))
+			shedCounts[offset/probePeriodBatches]++
+		}
+	}
+	require.Equal(t, [2]int{probePeriodBatches - probeBatches, probePeriodBatches - probeBatches}, shedCounts)
+
+	voter.config.GetSpareCores = func() float64 { return 2 }
+	require.False(t, voter.shedder.shouldShed(&parent))
+}

@@ -181,6 +181,7 @@ func (r *Replica) finishValidation() bool {
 				r.rejectCandidate(pending, err)
 				return true
 			}
+			r.shedder.promptHeight = r.ledger.NextHeight()
 		}
 		if pending.signatures.hasUselessList() {
 			r.machine.PenalizeSignatureList(r.gate.Now(), pending.signatures.early.sender)
