@@ -41,10 +41,9 @@ func (p *Partition) isSkipped(input *Input, chain protocol.ChainID) bool {
 }
 
 // CanRepeatBuild reports whether Build gives the same batch on this node as on others that run every chain.
-// It may not with parked messages, because the rotation over their senders is not certified.
-func (p *Partition) CanRepeatBuild() bool {
-	return p.CountUnavailable() == 0 && !p.streams.HasGap() && p.inbox.Count() == 0
-}
+// The exception is the rotation over a recipient's parked senders. That follows the latest certified take,
+// so a node that has just opened the inbox can differ until the recipient's next one.
+func (p *Partition) CanRepeatBuild() bool { return p.CountUnavailable() == 0 && !p.streams.HasGap() }
 
 // AppendDraft appends the arguments of a Build, except for the operations and the epoch's record. input must have no EpochChange.
 func (p *Partition) AppendDraft(buffer []byte, header *protocol.Header, input *Input) []byte {
@@ -61,7 +60,7 @@ func (p *Partition) AppendDraft(buffer []byte, header *protocol.Header, input *I
 	for _, room := range input.StreamRoom {
 		buffer = codec.AppendCount(buffer, min(max(room, 0), maxStreamRoom))
 	}
-	buffer = codec.AppendCount(buffer, input.Limits.fillDefaults().Bytes)
+	buffer = codec.AppendCount(codec.AppendBool(buffer, input.ServesOldest), input.Limits.fillDefaults().Bytes)
 	plan := p.PlanCheckpoints(input, header.Timestamp)
 	return codec.AppendUvarint(codec.AppendUvarints(buffer, plan.Chains), plan.QuietHeight)
 }
@@ -93,6 +92,7 @@ func (p *Partition) DecodeDraft(encoded []byte) (*protocol.Header, *Input, error
 	if count := len(input.StreamRoom); count != 0 && count != partitionCount {
 		reader.Failf("the room of %d streams is listed, expected 0 or %d", count, partitionCount)
 	}
+	input.ServesOldest = reader.ReadBool()
 	input.Limits.Bytes = int(min(reader.ReadUvarint(), maxInputBytes))
 	input.Plan.Chains = codec.ReadUvarints[protocol.ChainID](reader, maxCheckpoints)
 	input.Plan.QuietHeight = codec.ReadUnsigned[protocol.BatchHeight](reader)

@@ -26,6 +26,22 @@ func (d *randomDriver) rebuildBatch(voter *replica, draft []byte, operations []p
 	return header, voter.CheckBuiltBatch(voter.execution.Batch, new(v4.Batch))
 }
 
+// hasEqualRotations reports whether both nodes would take each recipient's parked messages from the same sender first.
+func (d *randomDriver) hasEqualRotations(leader, voter *replica) bool {
+	recipients, err := leader.Inbox().ListRecipients(nil)
+	require.NoError(d.t, err)
+	for _, recipient := range recipients {
+		expected, err := leader.Inbox().AppendNext(nil, recipient.Chain, 1)
+		require.NoError(d.t, err)
+		actual, err := voter.Inbox().AppendNext(nil, recipient.Chain, 1)
+		require.NoError(d.t, err)
+		if expected[0].Sender != actual[0].Sender {
+			return false
+		}
+	}
+	return true
+}
+
 // forEachDraft visits, after each step of a random history, a draft of node 0 and another node that can repeat it.
 func forEachDraft(t *testing.T, visit func(d *randomDriver, voter *replica, built certifiedBatch, draft []byte, operations []partition.Request)) {
 	t.Parallel()
@@ -35,12 +51,15 @@ func forEachDraft(t *testing.T, visit func(d *randomDriver, voter *replica, buil
 		visitCount := 0
 		for range 25 {
 			d.runStep()
-			d.runRound(nil) // It empties most inboxes.
+			if d.random.IntN(2) == 0 {
+				d.runRound(nil) // It empties most inboxes.
+			}
 			d.submitOperations()
 			id := protocol.PartitionID(d.random.IntN(len(d.logs)))
 			leader, voter, input := d.nodes[0][id], d.nodes[1][id], d.drawInput(id)
-			input.Skip = nil
-			if built := d.buildBatch(leader, input); voter.CanRepeatBuild() {
+			input.Skip, input.Limits.InboxMessages = nil, 0
+			input.ServesOldest = d.random.IntN(2) == 0
+			if built := d.buildBatch(leader, input); voter.CanRepeatBuild() && d.hasEqualRotations(leader, voter) {
 				visitCount++
 				visit(d, voter, built, leader.AppendDraft(nil, &built.header, input), input.Operations)
 			}
