@@ -27,19 +27,22 @@ type gcSample struct {
 	liveBytes, goalBytes uint64
 	// scanBytes is the part of the heap that can have pointers.
 	scanBytes uint64
-	cpuTime   time.Duration
+	// releasedBytes is the free part of the heap that the runtime has returned to the kernel.
+	releasedBytes uint64
+	cpuTime       time.Duration
 }
 
 func readGCSample() gcSample {
 	values := []metrics.Sample{
 		{Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"},
 		{Name: "/gc/heap/goal:bytes"}, {Name: "/cpu/classes/gc/total:cpu-seconds"}, {Name: "/gc/scan/heap:bytes"},
+		{Name: "/memory/classes/heap/released:bytes"},
 	}
 	metrics.Read(values)
 	return gcSample{
 		time: time.Now(), cycleCount: values[0].Value.Uint64(), allocatedBytes: values[1].Value.Uint64(), liveBytes: values[2].Value.Uint64(),
 		goalBytes: values[3].Value.Uint64(), cpuTime: time.Duration(values[4].Value.Float64() * float64(time.Second)),
-		scanBytes: values[5].Value.Uint64(),
+		scanBytes: values[5].Value.Uint64(), releasedBytes: values[6].Value.Uint64(),
 	}
 }
 

@@ -235,6 +235,7 @@ func (n *node) startServices(ctx context.Context) error {
 	n.repeatSubmissions()
 	n.startResubmission(ctx)
 	n.tasks.Go(func() error { return n.runMaintenance(ctx) })
+	n.tasks.Go(func() error { return n.populateHeap(ctx) })
 	n.tasks.Go(func() error { return n.watchAccessFiles(ctx) })
 	n.tasks.Go(func() error { return n.watchWarnings(ctx) })
 	n.tasks.Go(func() error { return n.scrubStore(ctx) })
