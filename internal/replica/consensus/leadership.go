@@ -192,7 +192,9 @@ func (l *leadership) newHostComparison(slot protocol.Timestamp, medianLoad int) 
 		}
 		return score
 	}
-	return func(first, second protocol.MemberIndex) int { return cmp.Compare(computeScore(first), computeScore(second)) }
+	return func(first, second protocol.MemberIndex) int {
+		return cmp.Compare(computeScore(first), computeScore(second))
+	}
 }
 
 func (l *leadership) rankMember(member protocol.MemberIndex, medianLoad int) leaderRank {

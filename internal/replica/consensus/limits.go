@@ -59,7 +59,7 @@ const (
 	slowLoadExcess = 8
 	// minComparedLoad is the median load from which the least loaded member leads. Below it every host has cores to spare.
 	minComparedLoad = 30
-	maxLoadPercent = 100
+	maxLoadPercent  = 100
 	// earlyVoteGroupSize votes are verified together while their collector waits for more, so that few remain when the last arrives.
 	earlyVoteGroupSize = 8
 	// unsplitBatchCount is the number of batches that a leader certifies before it splits signature
