@@ -75,7 +75,9 @@ An entry without a note applies to every protocol version. The code of versions 
 | [Owner signatures ahead of the proposal](signature-lists.md) | Busy batches of version 4 use [drafts](drafts.md) instead |
 | [Voters build the batch while the leader does](drafts.md) | Version 4 |
 | [A leader's host skips the other partitions' signatures](shedding-checks.md) | Version 4 |
-| [A cache of decompressed owner keys](owner-key-cache.md) | |
+| [A leader trusts the entry nodes' signature checks](vouchers.md) | Version 4 |
+| [Hints instead of square roots](point-hints.md) | Version 4 |
+| [A cache of decompressed owner keys](owner-key-cache.md) | Version 4 uses it only without [hints](point-hints.md) |
 | [Review of the voting path](voting-path-review.md) | |
 | [Throughput of a bare quorum](bare-quorum.md) | |
 | [Settlement over three regions](three-regions.md) | |

@@ -39,3 +39,14 @@ per payment: 244 us at 2,000/s in one `bench rejoin` run (measured, status polli
 | Submit on schedule; hold later payments only after a decline | Rejected by reasoning: a small later payment can spend the funds of an earlier one, which is then declined for ever (`TestTraceHoldsLaterPaymentsBehindDeclinedOne`). |
 | One payment in flight per sender | Correct, but 4,000 payments from one merchant take about 200 s at 50 ms each (estimated). |
 | Overlap while a lower bound on the balance covers them (chosen) | Those 4,000 payments settled in 0.6 s (measured, one run). It costs one read when a sender has a queue. |
+
+## A worker of the national run
+
+Those workers took 90 us per payment. One of six, with 8 clients, 12 partitions and 16,700 payments/s over loopback, takes 54 to 60 us here (**measured** with `perf`, on a busy machine):
+
+| Sending and receiving messages | Signing | Go's scheduler | Choosing, building and queueing a payment | Handling results |
+|---|---|---|---|---|
+| 15 | 14 | 7 | 11 | 4 |
+
+I expected one large waste, and found two small ones. A stream with only credit queries had no flush interval: with one, the worker makes 3,555 and 3,596 writes a second instead of 4,126 and 3,890, and its CPU time is within the noise.
+The table of a shard's senders took 2 us in cache misses, and is now a bit set (gain not measured). The rest is signatures and per-message costs of HTTP/2, so a large run needs more workers.
