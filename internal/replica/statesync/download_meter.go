@@ -69,6 +69,6 @@ func (b *Budget) IsDownloadingFast(now time.Time) bool {
 	m := &b.meter
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	lead := m.fastUntil.Sub(now)
-	return lead > 0 && lead <= maxDownloadPause
+	// Another partition may have recorded a download since the caller has read now.
+	return now.Before(m.fastUntil) && !m.isPaused(now)
 }
