@@ -116,8 +116,10 @@ func (r *itemReader) estimateBytes(items []item, usualBytes int) (totalBytes int
 		switch requested := &items[index]; requested.kind {
 		case itemSubtree:
 			totalBytes += int(min(requested.root.Ref.Bytes, maxSubtreeBytes))*17/16 + 256
-		case itemPiece, itemOutcomes:
+		case itemPiece:
 			totalBytes += usualBytes / 2
+		case itemOutcomes:
+			totalBytes += usualBytes
 		default:
 			totalBytes += chainBytes
 		}

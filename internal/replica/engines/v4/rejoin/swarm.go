@@ -15,8 +15,9 @@ const (
 	survivorDelayFactor = 4
 	// quietTimeout is the time without an answer from a joiner after which their shares no longer limit requests.
 	quietTimeout = 500 * time.Millisecond
-	// maxSurvivorRequests bounds the open requests of a download at the nodes that vote, unless they are for its own share.
-	maxSurvivorRequests = 1
+	// Beyond its share, a download keeps requestsPerSurvivor requests open for each source that is no joiner, divided by
+	// the number of joiners. Those nodes have the spare CPU time that the joiners lack.
+	requestsPerSurvivor = 4
 	// maxIdleRequests bounds the open requests of a download at the nodes that have no quorum to vote with.
 	maxIdleRequests = 4
 )
@@ -105,13 +106,17 @@ func (s *swarm) mayExceedShare(now time.Time) bool {
 	if s == nil || now.Sub(s.activeTime).Abs() > quietTimeout {
 		return true
 	}
-	requestCount := 0
+	joiners := &s.download.sources.flow.Joiners
+	requestCount, survivorCount := 0, 0
 	for _, known := range s.download.sources.all {
 		if !known.isJoiner {
 			requestCount += known.requestCount
+			if !joiners.ContainsPeer(known.key, now) {
+				survivorCount++
+			}
 		}
 	}
-	return requestCount < maxSurvivorRequests
+	return requestCount < max(requestsPerSurvivor*survivorCount/(max(joiners.CountPeers(now), len(s.joiners))+1), 1)
 }
 
 // chooseIdleSource returns a holder that is no joiner, if so many peers restore that no batch can be certified, and

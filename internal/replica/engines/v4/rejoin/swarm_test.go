@@ -41,14 +41,19 @@ func runMassRestore(
 	return duration, sentBytes
 }
 
-func TestJoinersTakeMoreFromTheOtherNodesOnlyWithoutAQuorum(t *testing.T) {
+func TestJoinersTakeMoreFromTheOtherNodesIfThoseAreManyOrHaveNoQuorum(t *testing.T) {
 	const stateBytes, nodeCount = 6 << 20, 13
 	state := newTestState(t, newMemoryDisk(), stateOptions{partitionCount: 1, chainCount: 600, recordBytes: stateBytes})
-	measureShare := func(joinerCount int) float64 {
-		_, sentBytes := runMassRestore(newTestNetwork(state, 1), nodeCount-joinerCount, joinerCount, nil)
+	measureShare := func(joinerCount, faultLimit int) float64 {
+		_, sentBytes := runMassRestore(newTestNetwork(state, 1), nodeCount-joinerCount, joinerCount, func(_ int, joiner *testNode) bool {
+			joiner.services[0].getFaultLimit = func() int { return faultLimit }
+			return false
+		})
 		return float64(sentBytes) / float64(joinerCount*stateBytes)
 	}
-	require.Greater(t, measureShare(5), 1.2*measureShare(4))
+	shareWithQuorum := measureShare(9, nodeCount)
+	require.Greater(t, measureShare(9, 4), 1.2*shareWithQuorum)
+	require.Greater(t, measureShare(4, 4), 2*shareWithQuorum)
 }
 
 func TestJoinersServeEachOtherBeforeAnyHasFinished(t *testing.T) {
