@@ -66,6 +66,8 @@ type download struct {
 	localWorkCount  int
 	requests        []*pendingRequest
 	isAwaitingSlot  bool
+	// requestCount counts all requests that were sent.
+	requestCount int
 
 	// tickTime is when the download last ran. answerTime is that of the last valid answer, or of its start.
 	tickTime, answerTime, syncTime time.Time

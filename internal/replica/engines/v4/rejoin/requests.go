@@ -18,6 +18,9 @@ const (
 	minHedgeDelay = 100 * time.Millisecond
 	// stallTimeouts is the number of timeouts without a valid answer after which a download fails.
 	stallTimeouts = 10
+	// While other units wait, one request in outcomeRequestPeriod is for outcomes. One writer stores those,
+	// so a run of them would hold every download slot and leave the link idle.
+	outcomeRequestPeriod = 3
 	// unreachableBackoff is short, because another attempt costs only a refused connection, and the peer may be restarting.
 	unreachableBackoff = 100 * time.Millisecond
 )
@@ -78,6 +81,7 @@ func (d *download) sendRequest() bool {
 		checkTime: now, pendingBytes: config.Budget.AddPendingBytes(requested.estimatedBytes),
 	}
 	d.requests = append(d.requests, pending)
+	d.requestCount++
 	chosen.requestCount++
 	requested.awaitedSources = append(requested.awaitedSources, chosen)
 	d.service.sendPayload(chosen.key, encodeRequest(pending.id, d.height, requested.encodedItems))
@@ -91,6 +95,8 @@ func (d *download) takeUnit(queue *[]*unit, now time.Time) (taken *unit, chosen 
 	holders, offset, start := d.sources.listHolders(), d.service.config.Rand.IntN(1<<20), 0
 	if d.swarm != nil && len(d.swarm.joiners) > 0 {
 		start = offset
+	} else if d.requestCount%outcomeRequestPeriod != 0 {
+		start = max(slices.IndexFunc(*queue, func(queued *unit) bool { return queued.items[0].kind != itemOutcomes }), 0)
 	}
 	usualHolder := chooseSource(holders, new(unit), offset, true)
 	idle, mayExceedShare := d.swarm.chooseIdleSource(holders, offset, now), d.swarm.mayExceedShare(now)

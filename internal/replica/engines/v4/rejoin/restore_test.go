@@ -307,3 +307,18 @@ func TestFilesThatTheStoreHasNotCommittedAreIgnored(t *testing.T) {
 	old.startRestore()
 	old.requireExactCopy()
 }
+
+func TestOutcomeRequestsAlternateWithOthers(t *testing.T) {
+	network := newSmallNetwork(t)
+	joiner, source := network.addNode(newMemoryDisk()), network.addNode(newMemoryDisk())
+	d := joiner.services[0].newDownload(new(recordingJob), 0, []protocol.PublicKey{source.key})
+	for _, kind := range []itemKind{itemOutcomes, itemOutcomes, itemOutcomes, itemSubtree, itemSubtree, itemSubtree} {
+		d.queueUnit(&unit{items: []item{{kind: kind}}})
+	}
+	var kinds []itemKind
+	for d.sendRequest() {
+		kinds = append(kinds, d.requests[len(kinds)].unit.items[0].kind)
+		d.sources.all[0].requestCount = 0
+	}
+	require.Equal(t, []itemKind{itemOutcomes, itemSubtree, itemSubtree, itemOutcomes, itemSubtree, itemOutcomes}, kinds)
+}
