@@ -8,3 +8,64 @@
 2. With two nodes on each of 40 one-core VMs, do the vote tree and the shorter interval gain or cost, and what does a joiner do until its peers answer?
 3. Is the same network valid on VMs of two cores, and does it rejoin in 15 s there?
 4. Does a one-core leader still need the vote tree, now that it no longer checks every signature?
+
+## Two partitions on 80 one-core VMs
+
+**Measured** once at 98a3dea3, without an audit: 16.7 million chains at 16,600 payments/s. That commit has the new decoder, the slower merges, and a leader that trusts its entry nodes' signature checks.
+
+| | 12 partitions at 63da1dfa, other machines | 2 partitions at 98a3dea3 |
+|---|---|---|
+| Ready: the median joiner; the last, s | 19.8; 27.1 | 16.2; 23.7 |
+| Bytes of a node; its CPU time, s | 812 MB; 15.7 | 708 MB; 13.9 |
+| Median batch; slowest 1%, ms | 105; 461 | 84; 212 |
+| Its build, likewise | 22; 195 | 15; 31 |
+| Settlement p50 / p99 during the rejoin, ms | 522 / 2,598 | 323 / 605 |
+
+The first 5 s of load had a p99 of 2.3 s, and every later second one of 440 to 900 ms. My profiles began on all nodes in those 5 s, so they may have added to it.
+
+**Wrong guess: background work.** I expected saves, merges and collections behind the slow builds. In 380 profiles of 5 s, merges were 1.0% of the nodes' CPU time and saves 1.0%, and a collection of this heap takes 15 ms.
+The leader's backlog of signature checks had shared its core with the build. A voter spends 35% on signatures, 30% on the build, of which the manifest is 8, and 10% on the commit.
+
+| The slower joiner's core, for 22 s (`perf`) | Share | Its limit |
+|---|---|---|
+| The first touch of 3.06 GB, which the hypervisor provides page by page | 20% | 2.3 GB are live |
+| The tunnel | 16% | In proportion to the bytes |
+| SHA-256, in 16 lanes | 11% | About 5.1 blocks a chain (counted): 2 for its state, 2 for its leaf, 1.1 for the manifest |
+| Executing and committing the batches after the pivot | 12% | |
+| Reading and decoding both tails | 7% | |
+| Sockets and TLS | 7% | |
+| Decoding rows, building the manifest and the index, writing the files, outcomes | 27% | |
+
+## The joiner's changes
+
+| Change | Its own gain |
+|---|---|
+| Preimages are copied from a row's encoded bytes, in windows of 256 that stay in the cache, and rows are decoded in their final memory | `BenchmarkLoad` of `pieces`: 445 → 294 ns for a row of genesis, 379 → 351 for one with a block, 533 → 514 for one with an unfinished message (one alternating pair, on a busy machine) |
+| An account without an operation omits 18 zero bytes | 68.5 → 50.5 bytes for such a row, and 805 → 700 MB for the node |
+
+Both gain most for rows of genesis, which are nearly all of the benchmark's. An account that has paid takes 105 bytes, or 150 while its last block is a payment.
+**So a network in which every account has paid would download 1.1 to 1.5 GB per node** (calculated), and rejoin more slowly than any figure here.
+
+| Not built | Estimated gain |
+|---|---|
+| A manifest with fewer hashes | Under 3%. Four of the 5.1 blocks are the state hash and the leaf, which must follow from a batch without the state. |
+| A library's SHA-256 | None. `multihash` has 16 lanes already, at 15 ns a block here. |
+| Rows without the extension's hash, which is zero for most | 270 MB of first touches, or 0.4 s. Every use of a row would need its slot. |
+| One manifest update for all replayed batches of a savepoint interval | 0.5 to 1 s. Readers and the scrub would see a manifest that lags its header. |
+| More checkpoints, so that the tail below the pivot has 10 s instead of 30 | 1.4 s, for 6% more blocks at all times. `--checkpoint-interval` offers that trade. |
+
+## Two nodes on each core
+
+**Measured** at 98a3dea3 on 40 one-core VMs, with two partitions and 3,000 payments/s, in alternating runs of about 18 s without an audit.
+
+| | Default: the vote tree, and the short interval | Without the tree | An interval of 80 ms |
+|---|---|---|---|
+| Median batch, ms | 62, 60 | 72, 64 | 77, 79 |
+| Settlement p50 / p99, ms | 213 / 451, 210 / 458 | 229 / 429, 213 / 406 | 245 / 541, 216 / 410 |
+| Hosts waiting | 43%, 42% | 46%, 42% | 45%, 47% |
+
+**Wrong guess: pacing.** Neither default explains the dense layout's batches of 131 ms, so I built no rule for shared cores. The token bucket held a batch for 0.6 ms here, and for 5.8 ms there.
+These runs lack the traffic of 24 partitions, and the tunnel's behaviour above 256 machines. One of those must be the cause.
+
+A joiner's peers answered after 1.2 and 1.3 s, instead of 2.7 to 5.3 s on 480 machines. One of its nodes logged its start after about 0.5 s, and chose its pivot 0.76 s later.
+Both nodes have their 39 handshakes here too, and lack only the 22 with their own validator's other nodes. So handshakes cannot be most of the difference, which leaves the tunnel (inferred).
