@@ -24,7 +24,20 @@ It can also keep the suspension on with false reports, which restores the former
 
 ## Result
 
-**Measured** once each, with `perf` on the leader of 10 validators that have `GOMAXPROCS=1`, one partition of a million chains, and 6,000 payments/s from 10 clients. The machine had a load average of 100 to 200.
+**Measured** at d6d76efe on an idle machine, with 28 validators pinned to one core each, one partition and 20,000 payments/s for 12 s, in three alternating runs without an audit:
+
+```sh
+test/measurements/pinned.sh 28 1 capacity --chains 100000 --partitions 1 --state-bytes 1MB --memory-limit 2GiB --clients 8 --rate 20000 --min-rate 20000 \
+  --max-rate 20000 --duration 12s --latency-limit 20s --skip-audit --internal-option replica.trusts_vouchers=false
+```
+
+| | Checks all | Trusts vouchers |
+|---|---|---|
+| Median batch, ms | 48.7, 33.4, 32.7 | 24.8, 25.1, 24.1 |
+| Settlement p50, ms | 172, 110, 107 | 81, 83, 81 |
+| Settlement p99, ms | 736, 285, 293 | 221, 250, 250 |
+
+The leader's CPU time was **measured** once each, with `perf` on the leader of 10 validators that have `GOMAXPROCS=1`, one partition of a million chains, and 6,000 payments/s from 10 clients. The machine had a load average of 100 to 200.
 
 | Microseconds per payment | Checks all | Trusts vouchers |
 |---|---|---|
