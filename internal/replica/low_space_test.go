@@ -11,6 +11,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/peer"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
+	"github.com/corvane-pay/cairn/internal/replica/engines/versions"
 	"github.com/corvane-pay/cairn/internal/storage"
 )
 
@@ -70,6 +71,31 @@ func launchWithFullDisk(t *testing.T, archive protocol.PublicKey) *testCluster {
 	c.nodes[0].loop.Stop()
 	c.RunFor(10 * time.Second)
 	return c
+}
+
+func TestStartOnAFullDiskKeepsOnlyTheLogOfTheLatestSavepoint(t *testing.T) {
+	archive := protocol.PublicKey{1}
+	c := launchWithFullDisk(t, archive)
+	n := c.nodes[0]
+	n.restartProcess()
+	n.reportArchivedHeight(archive, n.log.NextHeight())
+	c.waitUntilReady()
+	for end := c.Now().Add(2 * n.network.CheckpointInterval); c.Now().Before(end); {
+		require.NoError(t, n.submitOperation(c.newTransfer(0, 1, 0)).Err)
+	}
+	n.loop.Stop()
+	c.RunFor(time.Second)
+	savepoints := versions.ListSavepoints(n.config.Store)
+	latest := savepoints[len(savepoints)-1].Header
+	require.Less(t, savepoints[0].Header.ReplayFrom, latest.ReplayFrom)
+	n.restartProcess()
+	c.RunFor(time.Second)
+
+	n.HandleMessage(archive, peer.LaneReplica, encodeMessage(kindArchived, &archivedNotice{protocol.NewBatchRanges(1, n.log.NextHeight())}))
+	c.waitUntil("end of the wait", func() bool { return !n.space.isAwaitingPruning })
+
+	require.Equal(t, latest.ReplayFrom, n.log.FirstHeight())
+	c.waitUntilReady()
 }
 
 func TestWaitForArchivesOutlastsASlowStart(t *testing.T) {

@@ -143,7 +143,11 @@ func (r *Replica) findOldestRetainedSavepoint() *protocol.Certificate {
 	if r.config.History != nil {
 		leasedHeight = min(leasedHeight, cmp.Or(r.config.History.GetPinnedHeight(), leasedHeight))
 	}
-	for len(savepoints) > retainedSavepoints && savepoints[retainedSavepoints].Header.Height <= durableHeight && savepoints[1].Header.Height <= leasedHeight {
+	retainedCount := retainedSavepoints
+	if r.space.isAwaitingPruning && !r.config.Archive && r.config.Store.IsLowOnSpace() {
+		retainedCount = 1 // The log of the earlier savepoint may take the space that a restore needs.
+	}
+	for len(savepoints) > retainedCount && savepoints[retainedCount].Header.Height <= durableHeight && savepoints[1].Header.Height <= leasedHeight {
 		savepoints = savepoints[1:]
 	}
 	return savepoints[0].Certificate
