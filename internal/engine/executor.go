@@ -144,12 +144,6 @@ type Tail interface {
 	Replay(done func(error))
 }
 
-// ReadAheadTail is a Tail that can decode several bodies concurrently.
-type ReadAheadTail interface {
-	// ExpectBodies names, in order, the bodies of the next calls of AddBatch.
-	ExpectBodies(bodies [][]byte)
-}
-
 // CheckpointSchedule describes the uncovered chains: those with a change that no checkpoint covers.
 // Each skip function may be nil, and reports the chains to ignore.
 type CheckpointSchedule interface {

@@ -5,7 +5,6 @@ import (
 
 	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/protocol"
-	"github.com/corvane-pay/cairn/internal/storage"
 )
 
 // replayState is the progress of an open ledger toward its pivot.
@@ -55,18 +54,7 @@ func (r *Replica) readTail(tail engine.Tail) {
 		committeeBatches = append(committeeBatches, batch)
 		return err
 	}
-	readBatches := func(first protocol.BatchHeight, maxCount, maxBytes int) ([]storage.LoggedBatch, error) {
-		logged, err := r.readUncheckedBatches(first, maxCount, maxBytes)
-		if readAhead, canReadAhead := tail.(engine.ReadAheadTail); canReadAhead {
-			bodies := make([][]byte, len(logged))
-			for index := range logged {
-				bodies[index] = logged[index].Body
-			}
-			readAhead.ExpectBodies(bodies)
-		}
-		return logged, err
-	}
-	r.readForLedger(&r.startup.replay.isBusy, readBatches, first, last, addBatch, func() {
+	r.readForLedger(&r.startup.replay.isBusy, r.readUncheckedBatches, first, last, addBatch, func() {
 		r.startup.replay.epoch = epoch
 		for _, batch := range committeeBatches {
 			r.learnEpochs(batch)

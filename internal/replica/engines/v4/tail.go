@@ -1,31 +1,18 @@
 package v4
 
 import (
-	"bytes"
-
 	"github.com/corvane-pay/cairn/internal/engine"
 	"github.com/corvane-pay/cairn/internal/ledger/v4/partition"
 	"github.com/corvane-pay/cairn/internal/protocol"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 )
 
-// decodeGroupSize is the number of bodies that a tail decodes concurrently. They then still fit the processors' caches.
-const decodeGroupSize = 16
-
-// tail implements engine.Tail and engine.ReadAheadTail. It executes each batch as it arrives.
+// tail implements engine.Tail. It executes each batch as it arrives, and so holds none.
 type tail struct {
 	executor    *Executor
 	restorer    *partition.Restorer
 	pivotHeight protocol.BatchHeight
-	// expected has the bodies of the next calls of AddBatch. decoded is a part of group, and has the first of them.
-	expected [][]byte
-	decoded  []decodedBody
-	group    [decodeGroupSize]decodedBody
-}
-
-type decodedBody struct {
-	batch v4.Batch
-	err   error
+	batch       v4.Batch
 }
 
 // IsReplaying implements engine.TailReplayer.
@@ -44,35 +31,15 @@ func newReplayProposal(header *protocol.Header, batch *v4.Batch) partition.Propo
 func (t *tail) NextHeight() protocol.BatchHeight { return t.restorer.NextHeight() }
 func (t *tail) IsComplete() bool                 { return t.NextHeight() > t.pivotHeight }
 
-func (t *tail) ExpectBodies(bodies [][]byte) { t.expected, t.decoded = bodies, nil }
-
-// takeDecoded decodes encoded, together with the bodies that are expected after it. The result is valid until the next call.
-func (t *tail) takeDecoded(partitionID protocol.PartitionID, encoded []byte) (*v4.Batch, error) {
-	if len(t.expected) == 0 || !bytes.Equal(t.expected[0], encoded) {
-		t.ExpectBodies([][]byte{encoded})
-	}
-	if len(t.decoded) == 0 {
-		x := t.executor
-		t.decoded = t.group[:min(len(t.expected), len(t.group))]
-		x.config.Loop.RunParallel(len(t.decoded), func(index int) {
-			t.decoded[index].err = t.decoded[index].batch.Decode(&x.network.Parameters, partitionID, t.expected[index])
-		})
-	}
-	taken := &t.decoded[0]
-	t.expected, t.decoded = t.expected[1:], t.decoded[1:]
-	return &taken.batch, taken.err
-}
-
 func (t *tail) AddBatch(header *protocol.Header, encoded []byte) (concernsCommittee bool, err error) {
-	batch, err := t.takeDecoded(header.Partition, encoded)
-	if err != nil {
+	if err := t.batch.Decode(&t.executor.network.Parameters, header.Partition, encoded); err != nil {
 		return false, err
 	}
-	if err := t.restorer.ReplayBatch(newReplayProposal(header, batch)); err != nil {
+	if err := t.restorer.ReplayBatch(newReplayProposal(header, &t.batch)); err != nil {
 		return false, translateError(err)
 	}
-	_, hasAdminBlock := batch.FindBlock(protocol.AdminChain)
-	return hasAdminBlock || batch.EpochChange != nil, nil
+	_, hasAdminBlock := t.batch.FindBlock(protocol.AdminChain)
+	return hasAdminBlock || t.batch.EpochChange != nil, nil
 }
 
 // Replay rebuilds the streams (F1).
