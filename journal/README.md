@@ -25,6 +25,7 @@ An entry without a note applies to every protocol version. The code of versions 
 | [The rejoin of version 4](rejoin-in-one-pass.md) | Version 4 |
 | [What a joiner of version 4 does before it is ready](records-first.md) | Version 4. The two passes are superseded by [standby](standby.md) |
 | [One pass, with finished partitions on standby](standby.md) | Version 4 |
+| [Filling a joiner's link, and sparing slow joiners](filling-the-link.md) | Version 4 |
 | [Eight million chains on one node](eight-million-chains.md) | Version 4 |
 | [Preparing a network of 100 million chains](national-scale.md) | Version 4 |
 | [The national scale on 480 machines](national-scale-run.md) | Version 4 |
