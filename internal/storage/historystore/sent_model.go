@@ -9,12 +9,16 @@ import (
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 )
 
+// maxSentMessages bounds the memory of a sentModel, which forgets its streams before the batch that would exceed it.
+const maxSentMessages = 1 << 17
+
 // sentModel derives what the batches of a segment have sent. An ack states the peaks and the size of a
 // prefix of those messages, so a segment need not store them.
 type sentModel struct {
 	// parameters has only its PartitionCount.
-	parameters protocol.Parameters
-	streams    [protocol.MaxPartitions]*sentStream
+	parameters   protocol.Parameters
+	streams      [protocol.MaxPartitions]*sentStream
+	messageCount int
 
 	batch    v4.Batch
 	messages []v4.Message
@@ -42,6 +46,10 @@ func newSentStream(start uint64) *sentStream {
 func (m *sentModel) addBatch(partition protocol.PartitionID, body []byte) {
 	if m.batch.DecodeWithoutHashes(&m.parameters, partition, body) != nil || !m.deriveMessages() {
 		return
+	}
+	if m.messageCount += len(m.messages); m.messageCount > maxSentMessages {
+		clear(m.streams[:])
+		m.messageCount = len(m.messages)
 	}
 	for _, outgoing := range m.batch.Outgoing {
 		if stream := m.streams[outgoing.Partition]; stream == nil || stream.tree.Length() != outgoing.Start {
