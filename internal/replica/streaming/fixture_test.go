@@ -112,7 +112,7 @@ func newCluster(t *testing.T, seed uint64) *cluster {
 	for id := range protocol.PartitionID(partitionCount) {
 		p := &partition{cluster: c, id: id, leader: int(id)}
 		c.partitions[id] = p
-		for chain := protocol.ChainID(0); len(p.chains) < 200; chain++ {
+		for chain := protocol.ChainID(0); len(p.chains) < 600; chain++ {
 			if c.committee.Network.PartitionOf(chain) == id {
 				p.chains = append(p.chains, chain)
 			}

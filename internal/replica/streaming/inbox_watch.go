@@ -1,6 +1,7 @@
 package streaming
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -17,7 +18,7 @@ const (
 	minTakenMessages = inbox.BatchMessages / 4
 	// Up to maxWaitingPublishers chains that wait for room leave a batch enough to be full.
 	maxWaitingPublishers = inbox.BatchMessages / inbox.MinShare / 2
-	// maxOldestRecipients is the number of recipients up to which each must get its oldest message.
+	// maxOldestRecipients is the number of recipients, by age, that must each get their oldest message.
 	maxOldestRecipients = inbox.PriorityRecipients / 2
 )
 
@@ -44,6 +45,8 @@ type recipientWatch struct {
 	// oldest is nil until it is read. It is the oldest message that no full stream holds back.
 	oldest     *inbox.Entry
 	oldestWait time.Duration
+	// oldestBound is no later than the ParkTime of any of its messages.
+	oldestBound protocol.Timestamp
 }
 
 func newInboxWatch(shared *node) *inboxWatch {
@@ -123,7 +126,6 @@ func (w *inboxWatch) updateRecipients() {
 		_, isListed := slices.BinarySearch(chains, chain)
 		return !isListed
 	})
-	var reads []oldestRead
 	w.publisherCount = 0
 	for _, chain := range chains {
 		watched := w.recipients[chain]
@@ -134,8 +136,15 @@ func (w *inboxWatch) updateRecipients() {
 		if watched.hasSubscribers = w.HasSubscribers(chain); watched.hasSubscribers {
 			w.publisherCount++
 		}
-		if len(chains) > maxOldestRecipients {
-			watched.oldest, watched.oldestWait = nil, 0
+		watched.oldestBound = max(watched.oldestBound, w.Inbox.GetOldestBound(chain))
+	}
+	slices.SortStableFunc(chains, func(a, b protocol.ChainID) int {
+		return cmp.Compare(w.recipients[a].oldestBound, w.recipients[b].oldestBound)
+	})
+	var reads []oldestRead
+	for rank, chain := range chains {
+		if watched := w.recipients[chain]; rank >= maxOldestRecipients {
+			watched.oldest, watched.oldestWait = nil, min(watched.oldestWait, w.getOverdueWait())
 		} else if watched.oldest == nil && watched.oldestWait >= w.RetryInterval && !w.isReading {
 			reads = append(reads, oldestRead{chain: chain, watched: watched, isHeld: w.NewHoldFilter(chain)})
 		}
@@ -168,6 +177,8 @@ func (w *inboxWatch) readOldest(reads []oldestRead) {
 		for _, read := range reads {
 			if read.watched.oldest = read.result; read.result == nil {
 				read.watched.oldestWait = 0
+			} else if read.isHeld == nil {
+				read.watched.oldestBound = read.result.ParkTime // The next update ranks it by that, before its wait can end.
 			}
 		}
 	})

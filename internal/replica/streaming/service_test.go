@@ -291,6 +291,30 @@ func TestNoMessageIsPassedOverForMuchMoreThan6Seconds(t *testing.T) {
 	}
 }
 
+// The leader parks a message for each of 599 other chains in every batch, and takes those in the next.
+func TestOtherRecipientsDoNotHideAStarvedChain(t *testing.T) {
+	c := newCluster(t, 1)
+	source, faulty := c.partitions[0], c.partitions[1]
+	faulty.shouldPark = func(*v4.Message) bool { return true }
+	faulty.chooseTakes = func(parked *inbox.Inbox, s *stream.Selection) (taken []v4.Message) {
+		for _, recipient := range faulty.chains[1:] {
+			taken = append(taken, takeInRotation(t, recipient, 1)(parked, s)...)
+		}
+		return taken
+	}
+	faulty.batchGap = 4 * batchInterval
+	source.pay(faulty, 1)
+	for range 7 * time.Second / faulty.batchGap {
+		start := len(source.pending)
+		source.pay(faulty, len(faulty.chains)-1)
+		for index, recipient := range faulty.chains[1:] {
+			source.pending[start+index].Recipient = recipient
+		}
+		c.scheduler.RunFor(faulty.batchGap)
+	}
+	require.Greater(t, faulty.countSuspecting(), c.committee.Record.FaultLimit())
+}
+
 func TestVotersSuspectALeaderThatServesABacklogSlowly(t *testing.T) {
 	for name, injectFault := range map[string]func(*partition){
 		"one share of the range every 4 s": func(faulty *partition) {

@@ -80,6 +80,11 @@ func (i *Inbox) ListWaitingSince(latest protocol.Timestamp) (chains []protocol.C
 	return chains
 }
 
+// GetOldestBound returns a time that is no later than the ParkTime of any message of recipient. It reads no page.
+func (i *Inbox) GetOldestBound(recipient protocol.ChainID) protocol.Timestamp {
+	return i.recipients[recipient].oldest.parkTime
+}
+
 // FindOldest returns the oldest message of recipient, and among equally old ones that of the lowest sender.
 // It omits each queue whose head isHeld reports, which may be nil.
 func (i *Inbox) FindOldest(recipient protocol.ChainID, isHeld func(*v4.Message) bool) (entry Entry, found bool, err error) {
