@@ -137,6 +137,8 @@ type Config struct {
 	IsNodePruningPending func() bool
 	// ListHostedTips, if set, returns the latest applied header of each partition of the node, in a new slice.
 	ListHostedTips func() []*protocol.Header
+	// ListTypicalBatches, if set, returns Status.TypicalBatch of the node's partitions except one.
+	ListTypicalBatches func(except protocol.PartitionID) []TypicalBatch
 	// IsKeyUnlisted, if set, reports that the nodes file has no entry with the node's key, for any partition.
 	IsKeyUnlisted func() bool
 	// GetRoundTrip, if set, returns the network's round trip time to a peer, or 0 if it is unknown.

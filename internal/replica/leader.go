@@ -12,6 +12,9 @@ import (
 // rejoiningLoadPercent is the load that a node declares while it has partitions to restore.
 const rejoiningLoadPercent = 100
 
+// TypicalBatch is the standard by which the leaders of a node's other partitions judge themselves.
+type TypicalBatch = proposer.TypicalBatch
+
 // leaderState says where the node sends the work that waits for a batch.
 type leaderState struct {
 	current protocol.PublicKey
@@ -62,9 +65,13 @@ func (r *Replica) followNextProposer() {
 // recordBatchDuration adapts the batch size, and ends the term of this node if it leads slowly.
 func (r *Replica) recordBatchDuration(batch *engine.Batch, executed *candidate) {
 	counts := batch.Body.CountItems()
+	var otherPartitions []proposer.TypicalBatch
+	if executed.selection != nil && r.config.ListTypicalBatches != nil {
+		otherPartitions = r.config.ListTypicalBatches(r.config.Partition)
+	}
 	duration, isSlowLeader := r.policy.RecordBatch(r.config.Loop.Now(), proposer.AppliedBatch{
 		Certificate: batch.Certificate, Counts: r.drain.weighCheckpoints(&batch.Certificate.Header, counts),
-		IsOwnProposal: executed.selection != nil, RoundTrip: r.machine.MarginRoundTrip(),
+		IsOwnProposal: executed.selection != nil, RoundTrip: r.machine.MarginRoundTrip(), OtherPartitions: otherPartitions,
 		HasSpareVoters: r.hasSpareVoters(&batch.Certificate.Header),
 		CommitDuration: r.machine.GetCommitDuration(batch.Certificate.Header.Height),
 		MarginOverrun:  r.machine.GetMarginOverrun(batch.Certificate.Header.Height),

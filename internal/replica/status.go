@@ -63,6 +63,8 @@ type Status struct {
 	Delivery engine.StreamStatus
 	Restore  engine.RestoreProgress
 	Traffic  Traffic
+	// TypicalBatch is zero unless the replica participates.
+	TypicalBatch TypicalBatch
 
 	// RecoveryCause is the result of the recovery rule: for this partition in consensus.FenceQuerying, and then for all.
 	RecoveryCause recovery.Cause
@@ -118,7 +120,7 @@ func (r *Replica) publishStatus() {
 		status.UnavailableChains = slices.DeleteFunc(slices.Clone(r.unavailableChains), func(chain engine.UnavailableChain) bool { return chain.State != engine.StateStopped })
 	}
 	if r.isParticipating() {
-		status.Delivery = r.delivery.Status()
+		status.Delivery, status.TypicalBatch = r.delivery.Status(), r.policy.GetTypicalBatch()
 	}
 	if streams, hasStreams := r.ledger.(engine.StreamReader); hasStreams {
 		status.setInbox(streams.DescribeInbox())

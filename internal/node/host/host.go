@@ -137,7 +137,8 @@ func (h *Host) preparePartition(shared *Config, partition protocol.PartitionID, 
 			return versions.ImportGenesis(shared.Genesis, partition, shared.Accounts, files.store)
 		},
 		IsRejoining: h.IsRejoining, IsRestoring: h.isRestoring, IsNodePruningPending: h.isPruningPending, ListHostedTips: h.listTips,
-		AdmitsForgeries: func() bool { return shared.Faults.Settings().AdmitForgeries },
+		ListTypicalBatches: h.listTypicalBatches,
+		AdmitsForgeries:    func() bool { return shared.Faults.Settings().AdmitForgeries },
 	}
 	if err := replica.RemoveDiscardedBatches(&config); err != nil {
 		return nil, err
@@ -213,6 +214,15 @@ func (h *Host) listOwnTips() []*protocol.Header {
 		}
 	}
 	return tips
+}
+
+func (h *Host) listTypicalBatches(except protocol.PartitionID) (batches []replica.TypicalBatch) {
+	for _, hosted := range h.replicas {
+		if status := hosted.Status(); status.Partition != except {
+			batches = append(batches, status.TypicalBatch)
+		}
+	}
+	return batches
 }
 
 // HandleMessage implements peer.Receiver.

@@ -94,6 +94,11 @@ func (p *Policy) ProgressTime() time.Time { return p.progressTime }
 // LastDuration returns the total duration of the latest RecordBatch.
 func (p *Policy) LastDuration() time.Duration { return p.lastDuration }
 
+// GetTypicalBatch returns the standard that this partition sets for the node's others.
+func (p *Policy) GetTypicalBatch() TypicalBatch {
+	return TypicalBatch{Duration: p.speed.typicalDuration, Cost: p.speed.typicalCost}
+}
+
 // GetCostLimit returns the largest cost of a proposal in round.
 func (p *Policy) GetCostLimit(round protocol.Round) int { return p.sizer.getLimit(round) }
 
@@ -139,6 +144,8 @@ type AppliedBatch struct {
 	RoundTrip time.Duration
 	// MarginOverrun is an exceptional wait for late voters, which says nothing about the leader's speed.
 	MarginOverrun time.Duration
+	// OtherPartitions holds the TypicalBatch of the node's other partitions. Only an own proposal needs it.
+	OtherPartitions []TypicalBatch
 }
 
 // RecordBatch adapts the cost limit, and returns the time from the batch's timestamp to now. isSlowLeader
@@ -164,7 +171,7 @@ func (p *Policy) RecordBatch(now time.Time, batch AppliedBatch) (totalDuration t
 	expectedDuration := p.speed.estimateDuration(cost, minDuration, p.GetTargetDuration())
 	duration -= batch.MarginOverrun
 	// In a bare quorum the slowest member sets the duration, under any leader.
-	isBehindBestTerm := batch.HasSpareVoters && p.terms.judgeOwnBatch(duration, minDuration)
+	isBehindBestTerm := batch.HasSpareVoters && p.terms.judgeOwnBatch(duration, minDuration, batch.OtherPartitions)
 	return totalDuration, p.speed.recordOwnBatch(duration, expectedDuration) || isBehindBestTerm
 }
 

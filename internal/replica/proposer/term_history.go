@@ -2,6 +2,7 @@ package proposer
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -10,7 +11,16 @@ const (
 	comparedTermCount = 3
 	// maxTermExcess is the total time by which a leader's batches may exceed their tolerated durations.
 	maxTermExcess = 250 * time.Millisecond
+	// minComparedPartitions other partitions, each with minComparedThroughput of this one's, make their median a standard for its leader.
+	minComparedPartitions, minComparedThroughput = 2, 0.75
+	unlimitedDuration                            = time.Duration(math.MaxInt64)
 )
+
+// TypicalBatch averages the latest batches of a partition under other leaders than this node.
+type TypicalBatch struct {
+	Duration time.Duration
+	Cost     int
+}
 
 // termHistory compares a term with the best of the latest ones that had a similar load. leaderSpeed alone lets a leader that has
 // resigned excuse a successor that is almost as slow, and has no comparison after a rise in load. See journal/slow-successors.md.
@@ -49,8 +59,7 @@ func (h *termHistory) recordBatch(cost int, duration time.Duration) {
 // computeToleratedDuration returns 1.5 times the mean of the best term with at least half of the current throughput.
 // Without one it returns twice the best mean, and the leader's successor then has such a term.
 func (h *termHistory) computeToleratedDuration(minDuration time.Duration) time.Duration {
-	const unlimited = time.Duration(math.MaxInt64)
-	similar, lighter := unlimited, unlimited
+	similar, lighter := unlimitedDuration, unlimitedDuration
 	for _, term := range h.earlier {
 		mean := max(term.duration/time.Duration(term.batchCount), minDuration)
 		if 2*term.computeThroughput() >= h.current.computeThroughput() {
@@ -59,17 +68,35 @@ func (h *termHistory) computeToleratedDuration(minDuration time.Duration) time.D
 			lighter = min(lighter, 2*mean)
 		}
 	}
-	if similar == unlimited {
+	if similar == unlimitedDuration {
 		return lighter
 	}
 	return similar
 }
 
-// judgeOwnBatch follows recordBatch, and reports that another leader would probably be faster.
-func (h *termHistory) judgeOwnBatch(duration, minDuration time.Duration) (shouldHandOver bool) {
-	if h.current.batchCount <= handoverBatches || len(h.earlier) == 0 {
+// compareWithPartitions returns 1.5 times the median duration of the other partitions with a similar load. Unlike earlier terms,
+// they show what a leader achieves now, also after a rise in load or a series of slow leaders. See journal/capacity.md.
+func (h *termHistory) compareWithPartitions(others []TypicalBatch, minDuration time.Duration) (tolerated time.Duration) {
+	var durations []time.Duration
+	for _, other := range others {
+		totals := termTotals{duration: other.Duration, cost: other.Cost}
+		if other.Cost > 0 && totals.computeThroughput() >= minComparedThroughput*h.current.computeThroughput() {
+			durations = append(durations, max(other.Duration, minDuration))
+		}
+	}
+	if len(durations) < minComparedPartitions {
+		return unlimitedDuration
+	}
+	slices.Sort(durations)
+	return durations[len(durations)/2] * 3 / 2
+}
+
+// judgeOwnBatch follows recordBatch, and reports that another leader would probably be faster. others describes the node's other partitions.
+func (h *termHistory) judgeOwnBatch(duration, minDuration time.Duration, others []TypicalBatch) (shouldHandOver bool) {
+	if h.current.batchCount <= handoverBatches {
 		return false
 	}
-	h.excessDuration = max(h.excessDuration+duration-h.computeToleratedDuration(minDuration), 0)
+	tolerated := min(h.computeToleratedDuration(minDuration), h.compareWithPartitions(others, minDuration))
+	h.excessDuration = max(h.excessDuration+max(duration, 0)-tolerated, 0)
 	return h.excessDuration > maxTermExcess
 }

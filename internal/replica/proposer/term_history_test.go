@@ -18,6 +18,8 @@ type termDriver struct {
 	now    time.Time
 	// isIdle makes the batches empty.
 	isIdle bool
+	// otherPartitions is passed with every batch.
+	otherPartitions []TypicalBatch
 }
 
 func newTermDriver() *termDriver {
@@ -35,7 +37,9 @@ func (d *termDriver) runTerm(isOwn bool, maxCount int, duration time.Duration) (
 		if !d.isIdle {
 			counts.Operations = int(duration / (80 * time.Microsecond))
 		}
-		_, isSlow = d.policy.RecordBatch(d.now, AppliedBatch{Certificate: certificate, Counts: counts, IsOwnProposal: isOwn, HasSpareVoters: true})
+		_, isSlow = d.policy.RecordBatch(d.now, AppliedBatch{
+			Certificate: certificate, Counts: counts, IsOwnProposal: isOwn, HasSpareVoters: true, OtherPartitions: d.otherPartitions,
+		})
 	}
 	return batchCount
 }
@@ -68,5 +72,30 @@ func TestSlowdownOfEveryLeaderCausesFewHandovers(t *testing.T) {
 	for d.runTerm(true, batchesPerTerm, 150*time.Millisecond) < batchesPerTerm {
 		handoverCount++
 		require.LessOrEqual(t, handoverCount, comparedTermCount)
+	}
+}
+
+func TestLeaderAfterSlowOnesIsComparedWithOtherPartitionsOfSimilarLoad(t *testing.T) {
+	newTypical := func(duration time.Duration, loadPercent int) TypicalBatch {
+		return TypicalBatch{Duration: duration, Cost: OperationCost * int(duration/(80*time.Microsecond)) * loadPercent / 100}
+	}
+	fast, slow, light := newTypical(50*time.Millisecond, 100), newTypical(100*time.Millisecond, 100), newTypical(20*time.Millisecond, 50)
+	for name, test := range map[string]struct {
+		others        []TypicalBatch
+		expectedCount int
+	}{
+		"most are faster":     {[]TypicalBatch{fast, slow, fast}, handoverBatches + 6},
+		"most are as slow":    {[]TypicalBatch{slow, fast, slow}, batchesPerTerm},
+		"only one compares":   {[]TypicalBatch{fast, light, {}}, batchesPerTerm},
+		"all have less load":  {[]TypicalBatch{light, light, light}, batchesPerTerm},
+		"no other partitions": {nil, batchesPerTerm},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newTermDriver()
+			d.otherPartitions = test.others
+			d.runTerm(false, batchesPerTerm, 100*time.Millisecond)
+
+			require.Equal(t, test.expectedCount, d.runTerm(true, batchesPerTerm, 125*time.Millisecond))
+		})
 	}
 }
