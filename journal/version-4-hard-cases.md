@@ -75,3 +75,8 @@ Of the twelve joiners that were last, ten were slower machines, one had more wor
 - **The year's runs are not a clean comparison.** They started after their past had ended, so some outcomes had expired, and they downloaded 2.2 GB instead of 2.6. They took 8.2, 8.4 and 12.7 s, against copies of 13.6, 5.4 and 10.2 s.
 - **70,000/s held for 120 s in two sets.** Those runs had a limit of 2 s, so that none would stop early, and are judged here by 500 ms. In the set with a window of 662 ms, the load generator lost 157 CPU-seconds to other guests, against 14 and 18 in the others.
   A batch took 29 ms, and hosts waited for 31% of their time. Higher rates were not tried on these sets. On slower hosts, 64ad2619 had a p99 of 1.0 s at 80,000/s and 3.3 s at 100,000/s.
+
+## The fourth question
+
+Vouchers, hints, the choice of leaders by load and the earlier pivot were each measured alone. Do they together meet the goals of the rejoin and of capacity in three audited runs,
+and do the hard cases and the three failures pass on that code? The layout is that of the third question, with two load workers for each set.
