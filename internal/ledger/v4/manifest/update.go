@@ -226,16 +226,6 @@ func (u *Update) hashMessages(links []link) {
 	}
 }
 
-// storePrefetchDistance is the number of nodes whose cache misses overlap in storeNodes.
-const storePrefetchDistance = 8
-
-// prefetchTarget starts to load the node that links[index] overwrites, if there is one.
-func prefetchTarget(nodes *nodeStore, links []link, index int) {
-	if index >= 0 && index < len(links) && links[index].index != unallocated {
-		nodes.prefetchNode(links[index].subtree)
-	}
-}
-
 // storeNodes writes the changed nodes to nodes, children first, and returns the branch whose child 0 is the root.
 func (u *Update) storeNodes(nodes *nodeStore) *branch {
 	u.tree = nil
@@ -243,8 +233,7 @@ func (u *Update) storeNodes(nodes *nodeStore) *branch {
 		nodes.freeBucket(bucket)
 	}
 	data := u.bucketData
-	for index, bucket := range u.bucketLinks {
-		prefetchTarget(nodes, u.bucketLinks, index+storePrefetchDistance)
+	for _, bucket := range u.bucketLinks {
 		if bucket.index == unallocated {
 			bucket.index = nodes.allocateBucket(bucket.count)
 			u.branches[bucket.parent].indexes[bucket.digit] = bucket.index
@@ -252,7 +241,6 @@ func (u *Update) storeNodes(nodes *nodeStore) *branch {
 		data = data[1+copy(nodes.getBucket(bucket.subtree), data[1:]):]
 	}
 	for index := len(u.branches) - 1; index > 0; index-- {
-		prefetchTarget(nodes, u.branchLinks, index-storePrefetchDistance)
 		changed := u.branchLinks[index]
 		if changed.index == unallocated {
 			changed.index = nodes.allocateBranch()
