@@ -29,6 +29,7 @@ An entry without a note applies to every protocol version. The code of versions 
 | [Eight million chains on one node](eight-million-chains.md) | Version 4 |
 | [Preparing a network of 100 million chains](national-scale.md) | Version 4 |
 | [The national scale on 480 machines](national-scale-run.md) | Version 4 |
+| [One busy core: the leader and the joiner at national scale](one-busy-core.md) | Version 4 |
 | [A wiped archive restores like a validator](archive-restore.md) | Version 4 |
 | [The cut check on nodes](cut-check.md) | Version 4 |
 | [Reads, proofs and credit lookups on version 4](reads-on-version-4.md) | Version 4 |

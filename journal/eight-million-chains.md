@@ -28,6 +28,17 @@ ten cores and four validators of two cores. All were valid and audited.
 
 Before the listings were split, one run on a busy machine took 47 + 128 s. Every row is in memory, so no chain is cold, and a payment reads no disk.
 
+The same at cab605e1, after [the joiner's changes](one-busy-core.md#the-joiners-changes) and with a memory limit of 3900MB. All were valid and audited.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Rejoin, s | 5.06 | 4.86 | 5.26 |
+| of which the download of 700 MB | 4.25 | 3.64 | 3.64 |
+| CPU time, s | 8.9 | 9.1 | 8.9 |
+| Peak memory, MB | 2,558 | 2,570 | 2,773 |
+| The worst 10 s window's p99, ms | 159 | 185 | 174 |
+| Balance check and audit, s | 12 + 26 | 14 + 25 | 14 + 23 |
+
 ## Limits of this result
 
 - Most rows were still those of genesis, at about 70 bytes instead of 105. A network in which every account has paid downloads an estimated 280 MB more.

@@ -55,10 +55,10 @@ Both limits are one busy core, while the other hosts wait for 44% of their time.
 | **The leader**, for the p99 | One partition saturated below 14,000/s [on the same kind of machines](votes-through-the-tree.md#on-one-core-machines). At 8,300/s a slower leader builds a backlog, and the next drains it slowly. | A leader that checks only its half of the signatures saves a fifth of its core. Twice the partitions, on twice the machines, halve its load. |
 | **The joiner**, for the rejoin | It waits for 2% of its time, and the slowest plain copy alone takes 13.6 s. [Its profile is flat](national-scale.md#the-joiner). | A second core, or half the chains per node. On two dedicated cores [the same share took 5.3 s](eight-million-chains.md). |
 
-Neither was fixed, and the run was not repeated.
+[A later entry](one-busy-core.md) has the work on both.
 
 ## The small layouts did not improve
 
 [An earlier run](version-4-on-small-machines.md) on other machines had 243 / 509 ms in the small layout. Its median batch fell from 85 to 68 ms, but the hosts now lost 12% to other guests, and a worker was 689 ms late in the worst window.
 The dense layout's median batch rose from 94 to 131 ms, and its hosts waited for 29% instead of 51%. So [the shorter interval](leader-cost.md#the-interval-of-a-node-with-one-partition) and the vote tree may cost more than they gain
-where two nodes share a core: each node takes its partition for the only one. These runs did not compare the builds on the same machines. Both layouts miss the gate of 1 s.
+where two nodes share a core: each node takes its partition for the only one. [A comparison on the same machines](one-busy-core.md#two-nodes-on-each-core) did not confirm that. Both layouts miss the gate of 1 s.

@@ -1,6 +1,6 @@
 # One busy core: the leader and the joiner at national scale
 
-[The national run](national-scale-run.md) had two limits, each one busy core. This entry has what was changed for them, apart from the signature checks and the choice of leaders, which have their own.
+[The national run](national-scale-run.md) had two limits, each one busy core. This entry has what was changed for them, apart from [the leader's signature checks](vouchers.md), [the voters'](point-hints.md) and [the choice of leaders](capacity.md).
 
 ## The questions for separate machines
 
@@ -42,8 +42,10 @@ The leader's backlog of signature checks had shared its core with the build. A v
 |---|---|
 | Preimages are copied from a row's encoded bytes, in windows of 256 that stay in the cache, and rows are decoded in their final memory | `BenchmarkLoad` of `pieces`: 445 → 294 ns for a row of genesis, 379 → 351 for one with a block, 533 → 514 for one with an unfinished message (one alternating pair, on a busy machine) |
 | An account without an operation omits 18 zero bytes | 68.5 → 50.5 bytes for such a row, and 805 → 700 MB for the node |
+| A heap with few pointers gets 10% of headroom during a rejoin, instead of 30% or 896 MiB | **Little or none.** The peak was 2,593 to 2,769 MB before and 2,558 to 2,773 after on one machine, and 3,059 against 2,931 and 2,965 on VMs. I had expected 800 MB: the joiner makes only about 350 MB of garbage, and the peak includes its first seconds as a voter. It costs about three collections of 15 ms, and bounds the garbage of a long replay. |
+| A merge pauses for 100 ms after each MiB while its partition leads or replays without a spare core | Not measured alone. It returns up to a quarter of the core for the few seconds of a large merge (calculated). |
 
-Both gain most for rows of genesis, which are nearly all of the benchmark's. An account that has paid takes 105 bytes, or 150 while its last block is a payment.
+The first two gain most for rows of genesis, which are nearly all of the benchmark's. An account that has paid takes 105 bytes, or 150 while its last block is a payment.
 **So a network in which every account has paid would download 1.1 to 1.5 GB per node** (calculated), and rejoin more slowly than any figure here.
 
 | Not built | Estimated gain |
@@ -53,6 +55,45 @@ Both gain most for rows of genesis, which are nearly all of the benchmark's. An 
 | Rows without the extension's hash, which is zero for most | 270 MB of first touches, or 0.4 s. Every use of a row would need its slot. |
 | One manifest update for all replayed batches of a savepoint interval | 0.5 to 1 s. Readers and the scrub would see a manifest that lags its header. |
 | More checkpoints, so that the tail below the pivot has 10 s instead of 30 | 1.4 s, for 6% more blocks at all times. `--checkpoint-interval` offers that trade. |
+
+## The voter's changes
+
+| Change | Share of a one-core voter's CPU time, before → after (other machines and smaller batches) |
+|---|---|
+| Prefetch a row again four blocks before its use | `loadDraft` 3.9% → 0.2%. All prefetches rose from 4.7 to 8.2%, so the net gain is not shown. |
+| No index lookup for the root of a chain's records while no chain has any | 1.1% → 0 |
+| Prefetch the manifest's nodes before they are overwritten | 2.8% → 3.6%, or the same third of the manifest's hashing. **Removed.** |
+
+## All changes together, on one core and on two
+
+**Measured** once each at f90a616a, without an audit, after 12 s of unmeasured load and with a wipe after 25 s. So the tail was about 5 s shorter than at 7130fc4b.
+Most of the fall in latency comes from the other entries' changes, and these are other machines.
+
+| | 40 VMs of one core, [at 7130fc4b](national-scale.md#one-partition-on-40-one-core-machines) | 40 of one core | 80 of two cores, two partitions |
+|---|---|---|---|
+| **Rejoin**; its limit at the link's best second, s | 25.5 | **16.2**; 8.0 | **8.0** (the other node 6.4); 3.1 |
+| State stored, s | 20.5 | 13.7 | 6.8 |
+| The joiner's CPU time, s | 16.1 | 8.9 | 7.6 |
+| Its host while downloading: the node; the tunnel; other guests; waiting, % | 57; 26; 16; 1 | 49; 33; 18; 0 | 49; 32; 10; 10 |
+| Median batch; slowest 1%; limit, ms | 103 | 44; 84; 18 | 24; 44; 10 |
+| Settlement p50 / p99; the worst window's p99, ms | 2,547 | 135 / 250; 283 | 92 / 185; 203 |
+
+**What stands in the way of 15 s on one core:** the joiner's host has no idle time, and the node gets half of it. Of the node's part, 29% is the first touch of its memory. No other function has 9%.
+
+The load workers now run with `GOGC=100`. With the default of 400, one worker's heap grew to 5.2 GB of new memory in 45 s, although a collection took only 22 ms. They were at most 65 ms late with the default, and 24 and 44 ms with 100.
+So neither setting repeated the 2 s of the national run, whose cause stays unknown.
+
+## The vote tree on one core
+
+**Measured** at f90a616a on 40 one-core VMs, with one partition of 70,000 chains at 7,000 payments/s, in alternating runs of 22 s without an audit.
+
+| | With the tree | Without |
+|---|---|---|
+| Median batch, ms | 36, 42, 35 | 46, 43, not recorded |
+| Settlement p50, ms | 116, 138, 113 | 141, 137, 134 |
+| Settlement p99, ms | 560, 283, 253 | 262, 291, 275 |
+
+The tree still shortens the median, and leaves the p99 alone, except in the first run on these machines. It stays the default.
 
 ## Two nodes on each core
 
