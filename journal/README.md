@@ -76,7 +76,8 @@ An entry without a note applies to every protocol version. The code of versions 
 | [The signature stage](signature-stage.md) | Key prediction is superseded by [signature-lists](signature-lists.md) |
 | [Owner signatures ahead of the proposal](signature-lists.md) | Busy batches of version 4 use [drafts](drafts.md) instead |
 | [Voters build the batch while the leader does](drafts.md) | Version 4 |
-| [A leader's host skips the other partitions' signatures](shedding-checks.md) | Version 4 |
+| [A leader's host skips the other partitions' signatures](shedding-checks.md) | Version 4; its threshold is revised in [capacity](capacity.md) |
+| [100,000 payments per second on 40 machines](capacity.md) | Version 4 |
 | [A leader trusts the entry nodes' signature checks](vouchers.md) | Version 4 |
 | [Hints instead of square roots](point-hints.md) | Version 4 |
 | [A cache of decompressed owner keys](owner-key-cache.md) | Version 4 uses it only without [hints](point-hints.md) |

@@ -32,7 +32,7 @@ type Options struct {
 	// CensorshipTimeout is how long a leader with spare capacity may leave out an operation.
 	CensorshipTimeout time.Duration
 	// ShedBelowSpareCores is the number of spare cores below which a node defers the owner signatures of
-	// batches that need no prepare vote from it. With 0 it never does. See journal/shedding-checks.md.
+	// batches that need no prepare vote from it. With 0 it never does. See journal/shedding-checks.md and journal/capacity.md.
 	ShedBelowSpareCores float64
 	// TrustsVouchers lets a leader propose the transfers that their entry nodes have checked. See journal/vouchers.md.
 	TrustsVouchers bool
