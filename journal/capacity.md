@@ -54,7 +54,7 @@ The heap grew from 1 to 3.3 GB in seven seconds. Each first touch of a huge page
 | Settlement p99, ms | 1,869, 522, 746 | 301, 288, 274 |
 | Resident memory when idle; after the load, GB | 0.95; 2.4 | 1.3; 2.7 |
 
-The goal itself doubled under that load, so the node now covers twice the goal, and at most 40% of its Go memory. The price is an idle node that holds about the memory of a busy one.
+The goal itself doubled under that load, so the node now covers twice the goal, and at most 40% of its Go memory. The price is memory: a node with 200,000 chains and a limit of 2 GiB held 760 MB instead of 370 to 440, idle or not (measured in a review).
 
 ## Leaders
 
@@ -64,7 +64,7 @@ The goal itself doubled under that load, so the node now covers twice the goal, 
 | Members report their load to each new leader at once | It knew none for up to a second, and an unknown load ranked as fit. So a slow leader often named another. | Not measured alone |
 | The least loaded member leads, from a group that is disjoint from the other partitions' | Hosts that had 35% idle time as voters certified 22 to 30 batches a second, and those with 20% about 12. Three partitions once named one host for a slot. | With the previous row and without shedding, 8 and 5 of the last 14 seconds had a p99 under 500 ms in two runs on the second set, against 4 and 3 before. Suggestive only. |
 | Busy hosts and other partitions' leaders forward last | One forwarder delays five or six voters. | Not measured alone |
-| A leader compares itself with the node's other partitions | After slow predecessors, one kept 7 to 10 batches a second for 7 s beside partitions with 14 to 19. | Within the noise of the table above. In `term_history_test.go` it hands over after 8 batches instead of never. |
+| A leader compares itself with the node's other partitions | After slow predecessors, one kept 7 to 10 batches a second for 7 s beside partitions with 14 to 19. | Within the noise of the table above. In `term_history_test.go` it hands over after 8 batches instead of never. A review showed that a partition with heavier work then handed over for ever, so three slow terms now end the comparison. |
 | Shedding from 0.5 spare cores instead of 0.8, and also on a saturated voter whose checks end after the lock | See below | Not measured alone |
 | Drafts with parked messages | The rotation over senders follows the latest certified take. Only a node that has just opened its inbox differs, and it requests the body. | Not measured; it is that of [drafts](drafts.md). |
 

@@ -101,3 +101,39 @@ func TestBusyHostsAndOtherLeadersAreTheLastForwarders(t *testing.T) {
 	slices.Reverse(candidates)
 	require.ElementsMatch(t, []protocol.MemberIndex{busy.committee.self, otherLeader.committee.self}, candidates[:2])
 }
+
+func TestUnfitMembersDoNotLeadEvenWithTheLowestLoads(t *testing.T) {
+	t.Parallel()
+	const memberCount = 16
+	isUnfit := func(n *node) bool { return n.index%4 == 0 }
+	for name, makeUnfit := range map[string]func(*node){
+		"withdrawn":     func(n *node) { n.machine.SetReadyToLead(n.getTime(), false) },
+		"collects soon": func(n *node) { n.machine.SetGCForecast(GCSoon) },
+		"slow": func(n *node) {
+			n.cluster.getDelay = func(from, _ *node) time.Duration {
+				if isUnfit(from) {
+					return 20 * time.Millisecond
+				}
+				return 0
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := launchWithShortTerms(t, memberCount)
+			for _, n := range c.nodes {
+				n.machine.SetLoad(60 + n.index/4)
+				if isUnfit(n) {
+					n.machine.SetLoad(5)
+					n.scheduleInput(0, func() { makeUnfit(n) })
+				}
+			}
+			c.runFor(3 * shortTerm)
+			timeoutCount, leaders := c.countTimeouts(), c.listLeaders(2*memberCount)
+			for index := range leaders {
+				require.False(t, isUnfit(c.nodes[index]), "member %d", index)
+			}
+			require.Equal(t, timeoutCount, c.countTimeouts())
+		})
+	}
+}

@@ -41,6 +41,10 @@ func (t *termTotals) computeThroughput() float64 {
 	return float64(t.cost) / float64(max(t.duration, 1))
 }
 
+func (t *termTotals) computeMeanDuration() time.Duration {
+	return t.duration / time.Duration(max(t.batchCount, 1))
+}
+
 func (h *termHistory) startTerm() {
 	earlier := h.earlier
 	if h.current.batchCount > handoverBatches {
@@ -61,7 +65,7 @@ func (h *termHistory) recordBatch(cost int, duration time.Duration) {
 func (h *termHistory) computeToleratedDuration(minDuration time.Duration) time.Duration {
 	similar, lighter := unlimitedDuration, unlimitedDuration
 	for _, term := range h.earlier {
-		mean := max(term.duration/time.Duration(term.batchCount), minDuration)
+		mean := max(term.computeMeanDuration(), minDuration)
 		if 2*term.computeThroughput() >= h.current.computeThroughput() {
 			similar = min(similar, mean*3/2)
 		} else {
@@ -88,7 +92,12 @@ func (h *termHistory) compareWithPartitions(others []TypicalBatch, minDuration t
 		return unlimitedDuration
 	}
 	slices.Sort(durations)
-	return durations[len(durations)/2] * 3 / 2
+	tolerated = durations[len(durations)/2] * 3 / 2
+	isWithinTolerance := func(term termTotals) bool { return term.computeMeanDuration() <= tolerated }
+	if len(h.earlier) == comparedTermCount && !slices.ContainsFunc(h.earlier, isWithinTolerance) {
+		return unlimitedDuration // The partition's work is heavier, under any leader.
+	}
+	return tolerated
 }
 
 // judgeOwnBatch follows recordBatch, and reports that another leader would probably be faster. others describes the node's other partitions.

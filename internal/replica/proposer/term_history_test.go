@@ -99,3 +99,19 @@ func TestLeaderAfterSlowOnesIsComparedWithOtherPartitionsOfSimilarLoad(t *testin
 		})
 	}
 }
+
+func TestPartitionThatIsSlowUnderEveryLeaderCausesFewHandovers(t *testing.T) {
+	d := newTermDriver()
+	other := TypicalBatch{Duration: 50 * time.Millisecond, Cost: OperationCost * 625}
+	d.otherPartitions = []TypicalBatch{other, other, other}
+	d.runTerm(false, batchesPerTerm, 120*time.Millisecond)
+	handoverCount := 0
+
+	for range 12 {
+		if d.runTerm(true, batchesPerTerm, 120*time.Millisecond) < batchesPerTerm {
+			handoverCount++
+		}
+	}
+
+	require.Equal(t, comparedTermCount-1, handoverCount)
+}
