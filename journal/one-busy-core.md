@@ -23,8 +23,8 @@
 
 The first 5 s of load had a p99 of 2.3 s, and every later second one of 440 to 900 ms. My profiles began on all nodes in those 5 s, so they may have added to it.
 
-**Wrong guess: background work.** I expected saves, merges and collections behind the slow builds. In 380 profiles of 5 s, merges were 1.0% of the nodes' CPU time and saves 1.0%, and a collection of this heap takes 15 ms.
-The leader's backlog of signature checks had shared its core with the build. A voter spends 35% on signatures, 30% on the build, of which the manifest is 8, and 10% on the commit.
+**Wrong guess: background work.** I expected saves, merges and collections behind the slow builds. In 375 profiles of 5 s, merges were 1.0% of the nodes' CPU time and saves 1.0%, and a collection of this heap takes 15 ms.
+The leader's backlog of signature checks had shared its core with the build (inferred). A voter spends 35% on signatures, 30% on the build, of which the manifest is 8, and 10% on the commit.
 
 | The slower joiner's core, for 22 s (`perf`) | Share | Its limit |
 |---|---|---|
@@ -76,7 +76,7 @@ Most of the fall in latency comes from the other entries' changes, and these are
 | The joiner's CPU time, s | 16.1 | 8.9 | 7.6 |
 | Its host while downloading: the node; the tunnel; other guests; waiting, % | 57; 26; 16; 1 | 49; 33; 18; 0 | 49; 32; 10; 10 |
 | Median batch; slowest 1%; limit, ms | 103 | 44; 84; 18 | 24; 44; 10 |
-| Settlement p50 / p99; the worst window's p99, ms | 2,547 | 135 / 250; 283 | 92 / 185; 203 |
+| Settlement p50 / p99; the worst window's p99, ms | worst window 2,547 | 135 / 250; 283 | 92 / 185; 203 |
 
 **What stands in the way of 15 s on one core:** the joiner's host has no idle time, and the node gets half of it. Of the node's part, 29% is the first touch of its memory. No other function has 9%.
 
