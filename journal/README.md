@@ -37,7 +37,8 @@ An entry without a note applies to every protocol version. The code of versions 
 | [The account rules in the API, the client and the commands](account-rules-for-users.md) | Version 4 |
 | [History on version 4](version-4-history.md) | Version 4. Its sizes are superseded by [history-bytes](history-bytes.md) |
 | [History under 300 bytes per payment](history-bytes.md) | Version 4 |
-| [What a payment costs a voter](payment-cost.md) | Version 4 |
+| [What a payment costs a voter](payment-cost.md) | Version 4. Its result is superseded by [voter-cpu-account](voter-cpu-account.md) |
+| [A voter's CPU time, with the kernel's part](voter-cpu-account.md) | Version 4 |
 | [Draining a network for its upgrade](drain.md) | Versions 3 to 4 |
 | [Converting a drained partition](conversion.md) | Versions 3 to 4 |
 | [An independent review of version 4's libraries](version-4-review.md) | Version 4 |
