@@ -70,7 +70,7 @@ below the 16 at which voters split their signature checks, so the load now has b
 
 ## Runs
 
-All figures are measured, on one busy machine of 32 cores with the data in memory. A full run injects each fault once, takes 90 to 190 s, and records 19,000 to 53,000 submissions and 12,000 to 28,000 reads.
+All figures are measured, on one busy machine of 32 cores with the data in memory. A full run injects each fault once, takes 90 to 240 s, and records 19,000 to 82,000 submissions and 12,000 to 28,000 reads.
 *Small* has 4 validators, *sharded* 4 of two nodes, and *seven* 7 with two faults at once. Each has two archives.
 
 | Commit | Seeds | Networks and options | Result |
@@ -89,6 +89,10 @@ All figures are measured, on one busy machine of 32 cores with the data in memor
 | 48577748 | 150 to 154 | Each topology, with the check of denials; three with the upgrade | Passed |
 | 68becb50 | 160 to 162 | Small and sharded; one with the upgrade | Passed |
 | 82eaa296 | 170 to 184 | Nine full runs of all topologies, and the upgrade during six more faults | Passed |
+| 896094bf | 4101, 4102 | Each topology; the first run of the later checks | Passed |
+| 1bebd529 to 000e623f | 4110 to 4115, 4120, 4121, 4130 to 4134, 4140 to 4142 | Eight full runs, of which one each with history stores, slow restores and batches of 10 ms; eight with repeated rollbacks of all, resume statements or congestion | Passed |
+| 2e3dfeac | 4150, 4151 | Sharded at a higher rate; seven with the upgrade | Passed |
+| c1389591 | 4201 (three runs), 4202, 4203 | `make record`; 18 mass faults at twice the rate; the upgrade with slow restores | Passed |
 
 ### The violation
 

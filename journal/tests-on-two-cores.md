@@ -1,7 +1,12 @@
 # The tests on two cores
 
 `make test` had only run on 32 cores since protocol version 4. A model ran it in fresh clones under `taskset` with two cores of an AMD EPYC, which other jobs also used.
-All figures are measured, in one run.
+All figures are measured, in one run of each half, on separate pairs of cores.
+
+| Half | Commit | Time | Longest packages | Result |
+|---|---|---|---|---|
+| `make test-unit` | 896094bf | 63 min | The simulator 52 min, `replica` 26, `replica/ledger` 8 | Passed |
+| `make test-process` | 3a37296f | 46 min | `scenarios` 18 min, `archive` 9, `operations` 5 | One failure |
 
 ## Failures
 
@@ -11,7 +16,7 @@ All figures are measured, in one run.
 
 ## The timeout
 
-The simulator's package takes 295 s of CPU time without the race detector, and about ten times that with it. On two cores it shares them with another package, and so nears the timeout of 90 minutes.
+The simulator's package takes 295 s of CPU time without the race detector, and about ten times that with it. On two cores it shares them with another package, so a machine of half this speed would exceed the timeout of 90 minutes.
 
 | Option | Result |
 |---|---|
