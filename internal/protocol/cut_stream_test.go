@@ -90,3 +90,36 @@ func TestFindCutFollowsStreams(t *testing.T) {
 		require.Equal(t, test.expected, [2]protocol.BatchHeight{cut.Headers[0].Height, cut.Headers[1].Height}, name)
 	}
 }
+
+// Batch 2 of both partitions is pruned. Partition 1 uses a lost message in batch 5.
+func TestFindCutReadsNoBatchBelowMinHeight(t *testing.T) {
+	network := protocoltest.NewCommittee(4, 2).Network
+	var chains [2]protocol.ChainID
+	for id := protocol.ChainID(1); id < 20; id++ {
+		chains[network.PartitionOf(id)] = id
+	}
+	lost := []protocol.Message{{Sender: chains[0], Recipient: chains[1], Sequence: 1}}
+	sources := []protocol.CutSource{
+		newStreamSource(0, []streamBatch{{timestamp: 1}, {timestamp: 2}, {timestamp: 3}}),
+		newStreamSource(1, []streamBatch{{timestamp: 1}, {timestamp: 10}, {timestamp: 20}, {timestamp: 30}, {timestamp: 40, arrivals: lost}}),
+	}
+	for index := range sources {
+		readBatch := sources[index].ReadBatch
+		sources[index].ReadBatch = func(height protocol.BatchHeight) (*protocol.CertifiedBatch, error) {
+			if height == 2 {
+				return nil, protocol.ErrBatchPruned
+			}
+			return readBatch(height)
+		}
+	}
+	for index := range sources {
+		_, err := protocol.FindCut(network, sources)
+		require.ErrorIs(t, err, protocol.ErrBatchPruned)
+		sources[index].MinHeight = 3
+	}
+
+	cut, err := protocol.FindCut(network, sources)
+
+	require.NoError(t, err)
+	require.Equal(t, [2]protocol.BatchHeight{3, 4}, [2]protocol.BatchHeight{cut.Headers[0].Height, cut.Headers[1].Height})
+}

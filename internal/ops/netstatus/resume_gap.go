@@ -11,6 +11,9 @@ import (
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 )
 
+// errUnprovenGap reports that the available batches do not show that those of a gap have used no lost one.
+var errUnprovenGap = errors.New("it may have used a lost batch")
+
 // findCutAcrossGaps is protocol.FindCut for partitions whose tails can have a gap, because an archive has lost batches
 // that the validators have pruned. If those may have used a lost batch, their partition must end before them.
 func (s *ResumeSurvey) findCutAcrossGaps(sources []protocol.CutSource) (*protocol.Cut, error) {
@@ -47,11 +50,15 @@ func (s *ResumeSurvey) isBatchAbsent(id protocol.PartitionID, height protocol.Ba
 }
 
 // findCutAfterGap keeps the batches of gap, if the streams of the first savepoint after it show that they have used no lost one.
-// Otherwise its error wraps gap. It modifies sources.
+// Otherwise its error wraps gap, unless a read has failed that a retry may complete. It modifies sources.
 func (s *ResumeSurvey) findCutAfterGap(sources []protocol.CutSource, gap *protocol.CutReadError) (*protocol.Cut, error) {
 	source := &sources[gap.Partition]
+	savepoints, err := s.listSavedStreams(gap.Partition, source)
+	if err != nil {
+		return nil, err
+	}
 	var base *partition.SavedStreams
-	for _, saved := range s.listSavedStreams(gap.Partition, source) {
+	for _, saved := range savepoints {
 		if saved.Header.Height > gap.Height && (base == nil || saved.Header.Height < base.Header.Height) {
 			base = saved
 		}
@@ -65,35 +72,45 @@ func (s *ResumeSurvey) findCutAfterGap(sources []protocol.CutSource, gap *protoc
 		return nil, err
 	}
 	for id := range cut.Headers {
-		if end := &cut.Headers[id]; end.Partition != gap.Partition && sources[id].MayHaveLostBatches() {
-			if err := checkUsesRetained(s.network.Network(), base, end, &sources[id], s.listSavedStreams(end.Partition, &sources[id])); err != nil {
-				return nil, fmt.Errorf("%w, and %w", gap, err)
-			}
+		end := &cut.Headers[id]
+		if end.Partition == gap.Partition || !sources[id].MayHaveLostBatches() {
+			continue
+		}
+		if savepoints, err = s.listSavedStreams(end.Partition, &sources[id]); err == nil {
+			err = checkUsesRetained(s.network.Network(), base, end, &sources[id], savepoints)
+		}
+		if unread, isUnread := errors.AsType[*protocol.CutReadError](err); errors.Is(err, errUnprovenGap) || isUnread && s.isBatchAbsent(unread.Partition, unread.Height) {
+			return nil, fmt.Errorf("%w, and %w", gap, err)
+		} else if err != nil {
+			return nil, err
 		}
 	}
 	return cut, nil
 }
 
-// listSavedStreams returns the savepoints of partition id that match the batches of source.
-func (s *ResumeSurvey) listSavedStreams(id protocol.PartitionID, source *protocol.CutSource) (listed []*partition.SavedStreams) {
-	isListed := map[uint64]bool{}
+// listSavedStreams returns the savepoints of partition id that match the batches of source. It omits those whose batch no node holds.
+func (s *ResumeSurvey) listSavedStreams(id protocol.PartitionID, source *protocol.CutSource) (listed []*partition.SavedStreams, _ error) {
+	isListed := map[protocol.BatchHeight]bool{}
 	for _, log := range s.logs[id] {
-		for height, record := range log.description.GetSavepointRecords() {
-			if isListed[height] || protocol.BatchHeight(height) > source.LastHeight {
+		for key, record := range log.description.GetSavepointRecords() {
+			height := protocol.BatchHeight(key)
+			if isListed[height] || height > source.LastHeight || s.isBatchAbsent(id, height) {
 				continue
 			}
-			if batch, err := source.ReadBatch(protocol.BatchHeight(height)); err == nil {
-				if saved, err := partition.VerifySavedStreams(s.network.Network(), &batch.Certificate.Header, record); err == nil {
-					listed, isListed[height] = append(listed, saved), true
-				}
+			batch, err := source.ReadBatch(height)
+			if err != nil {
+				return nil, &protocol.CutReadError{Partition: id, Height: height, Err: err}
+			}
+			if saved, err := partition.VerifySavedStreams(s.network.Network(), &batch.Certificate.Header, record); err == nil {
+				listed, isListed[height] = append(listed, saved), true
 			}
 		}
 	}
-	return listed
+	return listed, nil
 }
 
 // checkUsesRetained returns an error unless the batches of source up to end have every message and ack that base has used of them.
-// savepoints are those of source.
+// savepoints are those of source. The error wraps errUnprovenGap, or is a *protocol.CutReadError.
 func checkUsesRetained(
 	network *protocol.Network, base *partition.SavedStreams, end *protocol.Header, source *protocol.CutSource, savepoints []*partition.SavedStreams,
 ) error {
@@ -104,14 +121,14 @@ func checkUsesRetained(
 		}
 	}
 	if start == nil || base.Header.NextEpoch() != end.NextEpoch() {
-		return fmt.Errorf("partition %d has no savepoint up to batch %d, or ends in another epoch", end.Partition, end.Height)
+		return fmt.Errorf("%w: partition %d has no savepoint up to batch %d, or ends in another epoch", errUnprovenGap, end.Partition, end.Height)
 	}
 	user, used := base.Header.Partition, &base.States[end.Partition]
 	sent, consumedLength := start.SentFrontiers[user], start.States[user].Consumed.Length
 	for height := start.Header.Height + 1; height <= end.Height; height++ {
 		certified, err := source.ReadBatch(height)
 		if err != nil {
-			return err
+			return &protocol.CutReadError{Partition: end.Partition, Height: height, Err: err}
 		}
 		batch := v4.FindOriginal(certified.Body)
 		for _, incoming := range batch.Incoming {
@@ -133,7 +150,7 @@ func checkUsesRetained(
 		hasMessages = !source.MayHaveContinued || start.States[user].Acked.Length >= used.Consumed.Length
 	}
 	if !hasMessages || used.Acked.Length > consumedLength || base.Peers[end.Partition].Height > end.Height {
-		return fmt.Errorf("the batches up to %d have used one of partition %d after %d", base.Header.Height, end.Partition, end.Height)
+		return fmt.Errorf("%w: the batches up to %d have used one of partition %d after %d", errUnprovenGap, base.Header.Height, end.Partition, end.Height)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package netstatus
 
 import (
 	"crypto/sha256"
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -11,6 +12,7 @@ import (
 	"github.com/corvane-pay/cairn/internal/protocol/accumulator"
 	"github.com/corvane-pay/cairn/internal/protocol/protocoltest"
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
+	cairnv1 "github.com/corvane-pay/cairn/proto/cairn/v1"
 )
 
 // Partition 0 has a savepoint at batch 10, and ends with batch 11, which sends one message and consumes 3. Partition 1 has the gap.
@@ -68,6 +70,27 @@ func TestGapIsKeptOnlyIfItsStreamsShowNoLostBatch(t *testing.T) {
 		err := checkUsesRetained(network, base, &protocol.Header{Height: 11}, source, []*partition.SavedStreams{saved})
 
 		require.Equal(t, test.isKept, err == nil, "%s: %v", name, err)
+		require.Equal(t, !test.isKept, errors.Is(err, errUnprovenGap), name)
 		require.Error(t, checkUsesRetained(network, base, &protocol.Header{Height: 9}, source, []*partition.SavedStreams{saved}), name)
 	}
+}
+
+func TestFailedReadIsNoReasonToDiscardAGap(t *testing.T) {
+	errTimeout := errors.New("timeout")
+	source := protocol.CutSource{LastHeight: 20, ReadBatch: func(protocol.BatchHeight) (*protocol.CertifiedBatch, error) { return nil, errTimeout }}
+	survey := &ResumeSurvey{logs: [][]*recoveryLog{{{
+		status:      &cairnv1.PartitionStatus{Log: &cairnv1.LogStatus{FirstBatchHeight: 10, LastBatchHeight: 20}},
+		description: &cairnv1.GetRecoveryLogResponse{SavepointRecords: map[uint64][]byte{15: nil}},
+	}}}}
+	gap := &protocol.CutReadError{Height: 9, Err: protocol.ErrBatchPruned}
+
+	_, err := survey.findCutAfterGap([]protocol.CutSource{source}, gap)
+	require.ErrorIs(t, err, errTimeout)
+	require.NotErrorIs(t, err, gap)
+
+	base := &partition.SavedStreams{Header: &protocol.Header{Partition: 1}, States: make([]v4.StreamState, 2)}
+	saved := &partition.SavedStreams{Header: &protocol.Header{Height: 10}, SentFrontiers: make([]accumulator.Frontier, 2), States: base.States}
+	err = checkUsesRetained(protocoltest.NewCommittee(4, 2).Network, base, &protocol.Header{Height: 11}, &source, []*partition.SavedStreams{saved})
+	require.ErrorIs(t, err, errTimeout)
+	require.NotErrorIs(t, err, errUnprovenGap)
 }
