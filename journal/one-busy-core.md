@@ -43,7 +43,7 @@ The leader's backlog of signature checks had shared its core with the build (inf
 | Preimages are copied from a row's encoded bytes, in windows of 256 that stay in the cache, and rows are decoded in their final memory | `BenchmarkLoad` of `pieces`: 445 → 294 ns for a row of genesis, 379 → 351 for one with a block, 533 → 514 for one with an unfinished message (one alternating pair, on a busy machine) |
 | An account without an operation omits 18 zero bytes | 68.5 → 50.5 bytes for such a row, and 805 → 700 MB for the node |
 | A heap with few pointers gets 10% of headroom during a rejoin, instead of 30% or 896 MiB | **Little or none.** The peak was 2,593 to 2,769 MB before and 2,558 to 2,773 after on one machine, and 3,059 against 2,931 and 2,965 on VMs. I had expected 800 MB: the joiner makes only about 350 MB of garbage, and the peak includes its first seconds as a voter. It costs about three collections of 15 ms, and bounds the garbage of a long replay. |
-| A merge pauses for 100 ms after each MiB while its partition leads or replays without a spare core | Not measured alone. It returns up to a quarter of the core for the few seconds of a large merge (calculated). |
+| A merge pauses for 100 ms after each MiB while its partition leads or replays without a spare core | Not measured alone. It returns up to a quarter of the core for the few seconds of a large merge (calculated). If that state lasts for five savepoints, which is more than two default terms, the merge becomes urgent and no longer pauses. |
 
 The first two gain most for rows of genesis, which are nearly all of the benchmark's. An account that has paid takes 105 bytes, or 150 while its last block is a payment.
 **So a network in which every account has paid would download 1.1 to 1.5 GB per node** (calculated), and rejoin more slowly than any figure here.

@@ -69,7 +69,8 @@ func NewLoader(outline *manifest.Outline, visit Visitor) *Loader {
 }
 
 // AddPiece verifies that data is the piece with the given index, loads it, and passes it to sink, which may be nil.
-// After an error it has loaded nothing. That is the error of sink, or wraps ErrInvalid.
+// After an error the piece is not loaded, and a later call overwrites what this one has left in its rows.
+// The error is that of sink, or wraps ErrInvalid.
 //
 // For a piece that has been added, it is AddChains. So to find which chain makes a piece invalid, add a copy of
 // the piece with only entries of KindLeaf, and then the invalid one again.
