@@ -11,8 +11,9 @@ import (
 	v4 "github.com/corvane-pay/cairn/internal/protocol/v4"
 )
 
-// A packed segment is the form in which peers send one, and is about a fifth smaller. It is the segment's size, its
-// timestamp, and entries that each start with a tag of two bytes. The high bits of a tag are one of these kinds.
+// A packed segment is the form in which peers send one, and is about a fifth smaller if its chain IDs are below 2^56.
+// It is the segment's size, its timestamp, and entries that each start with a tag of two bytes.
+// The high bits of a tag are one of these kinds.
 const (
 	// tagLiteral precedes as many bytes of the segment as the tag's value says.
 	tagLiteral = iota << tagValueBits

@@ -18,9 +18,11 @@ const (
 	minHedgeDelay = 100 * time.Millisecond
 	// stallTimeouts is the number of timeouts without a valid answer after which a download fails.
 	stallTimeouts = 10
-	// While other units wait, one request in outcomeRequestPeriod is for outcomes. One writer stores those,
-	// so a run of them would hold every download slot and leave the link idle.
+	// While records wait, a lone joiner asks for outcomes with one request in outcomeRequestPeriod. One writer
+	// stores those, so a run of them would hold every download slot and leave the link idle.
 	outcomeRequestPeriod = 3
+	// An outcome piece is oversized above minOversizedBytes and oversizedFactor times its estimated size.
+	minOversizedBytes, oversizedFactor = 4 * fullResponseBytes, 8
 	// unreachableBackoff is short, because another attempt costs only a refused connection, and the peer may be restarting.
 	unreachableBackoff = 100 * time.Millisecond
 )
@@ -190,6 +192,20 @@ func (d *download) handleUnreachable(key protocol.PublicKey) {
 		d.failForStall(now)
 	}
 	d.requestUnits()
+}
+
+// isOversized reports whether to drop the responses to pending, whose latest has answerBytes. They are unverified, so a faulty source
+// could fill the memory with them. The limit ends once a correct holder has failed the unit too, or only one holder is left.
+func (d *download) isOversized(pending *pendingRequest, answerBytes int) bool {
+	requested := pending.unit
+	if pending.prefix == nil || len(pending.prefix)+answerBytes <= max(minOversizedBytes, oversizedFactor*requested.estimatedBytes) {
+		return false
+	}
+	holders := d.sources.listHolders()
+	holderCount := len(holders)
+	failedCount := len(slices.DeleteFunc(holders, func(holder *source) bool { return !slices.Contains(requested.failedSources, holder) }))
+	isLastHolder := pending.source.hasPivot && failedCount == holderCount-1
+	return failedCount <= d.service.getFaultLimit() && !isLastHolder
 }
 
 // continueRequest asks the source of pending for the rest of an outcome piece that exceeds one response, and

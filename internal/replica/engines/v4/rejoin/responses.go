@@ -24,6 +24,9 @@ func (d *download) handleResponse(from protocol.PublicKey, message *response, pa
 	pending.source.recordLag(config.Budget.EstimateLead(message.downloadedBytes, now), now)
 	// An empty response counts as lacking the first item, so that a source cannot stall the unit.
 	answers := append(message.answers, nil)[:max(min(len(message.answers), len(answered.items)), 1)]
+	if d.isOversized(pending, len(answers[0])) {
+		pending.prefix, answers[0] = nil, nil
+	}
 	if !answered.isAnswered && d.continueRequest(pending, answers[0]) {
 		return
 	}

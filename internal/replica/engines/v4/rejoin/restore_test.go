@@ -270,20 +270,54 @@ func TestOutcomePieceAboveOneResponseIsContinued(t *testing.T) {
 	joiner.requireIdleBudget()
 }
 
+func TestOversizedOutcomePieceIsAcceptedOnlyAfterACorrectHolderHasFailed(t *testing.T) {
+	const segmentCount = minOversizedBytes/fullResponseBytes + 2
+	segment, state := make([]byte, fullResponseBytes), newSmallState(t)
+	for sourceCount, expectedFailures := range map[int]int{1: 0, 2: 1, 5: 2} {
+		network := newTestNetwork(state, 1)
+		joiner := network.addNode(newMemoryDisk())
+		joiner.bytesPerSecond, joiner.services[0].getFaultLimit = 1<<30, func() int { return 1 }
+		var keys []protocol.PublicKey
+		for range sourceCount {
+			source := network.addNode(newMemoryDisk())
+			service := source.services[0]
+			source.bytesPerSecond, keys = 1<<30, append(keys, source.key)
+			service.restore = &restore{service: service, attempt: newAttempt(network), header: new(savepointHeader), segments: map[uint64][]byte{}}
+			for index := range uint64(segmentCount) {
+				service.restore.segments[index] = segment
+			}
+		}
+		received := new(recordingJob)
+		d := joiner.services[0].newDownload(received, network.executor.Header().Height, keys)
+		d.progress = new(engine.RestoreProgress)
+		d.addUnits([]*unit{newUnit(item{kind: itemOutcomes, end: segmentCount, estimatedBytes: 1 << 20})})
+		require.True(t, network.scheduler.RunUntil(time.Minute, func() bool {
+			for _, pending := range d.requests {
+				require.True(t, len(pending.prefix) <= minOversizedBytes || len(pending.unit.failedSources) == expectedFailures)
+			}
+			return received.isFinished
+		}))
+		require.Len(t, splitSegments(received.answer, segmentCount), segmentCount)
+		require.Equal(t, expectedFailures, received.failureCount)
+		require.Empty(t, d.progress.InvalidItems)
+	}
+}
+
 func newAttempt(network *testNetwork) *statesync.Attempt {
 	return &statesync.Attempt{Pivot: network.certificates[len(network.certificates)-1]}
 }
 
-// recordingJob accepts any answer.
+// recordingJob accepts any answer that is not empty.
 type recordingJob struct {
 	job
-	answer     []byte
-	isFinished bool
+	answer       []byte
+	isFinished   bool
+	failureCount int
 }
 
-func (j *recordingJob) storeAnswers(_ []item, answers [][]byte, _ int) outcome {
-	j.answer = slices.Clone(answers[0])
-	return outcome{failures: []error{nil}}
+func (j *recordingJob) storeAnswers(_ []item, answers [][]byte, failureCount int) outcome {
+	j.answer, j.failureCount = slices.Clone(answers[0]), failureCount
+	return outcome{failures: []error{checkPresent(answers[0])}}
 }
 
 func (j *recordingJob) finishUnits(err error) { j.isFinished = err == nil }

@@ -51,8 +51,8 @@ func TestJoinersTakeMoreFromTheOtherNodesIfThoseAreManyOrHaveNoQuorum(t *testing
 		})
 		return float64(sentBytes) / float64(joinerCount*stateBytes)
 	}
-	shareWithQuorum := measureShare(9, nodeCount)
-	require.Greater(t, measureShare(9, 4), 1.2*shareWithQuorum)
+	shareWithQuorum := measureShare(9, 9)
+	require.Greater(t, measureShare(9, 8), 1.2*shareWithQuorum)
 	require.Greater(t, measureShare(4, 4), 2*shareWithQuorum)
 }
 
