@@ -78,11 +78,42 @@ That is `cairn bench rejoin --archives 2 --genesis-replay --checkpoint-interval 
 - **The early end of the search in versions 1 to 3.** It shifted a slow-link test past its limit, so their frozen download waits as before.
 - **The first packer** took 62 and 105 ns per outcome, about what the bytes cost. Whole-word copies halved both.
 
+## A review
+
+One faulty source could make a joiner buffer a continued outcome piece of 2 GiB or more before its hash was checked, and the larger pieces had quadrupled that. Such a piece now [counts as missing](../docs/internals/rejoin.md#faulty-sources).
+The review also measured that packing gains nothing with random 64-bit chain IDs, whose fields exceed a word. That is open.
+
+## The audited runs
+
+Measured at f0ff56b6 on three other sets of 40 VMs, in the same order in each cell. Every run passed its audit. Hosts differ by more than the changes gain, so **these do not show the changes' gain by themselves**:
+the best second of one joiner's link had 458 to 530 MB/s, against 340 to 400 on [the earlier sets](version-4-hard-cases.md#the-third-answer).
+
+| | One joiner | Thirteen | Thirty |
+|---|---|---|---|
+| **Took, s** | **7.4, 6.5, 7.0** | **11.0, 14.7, 10.8** | **18.3, 22.3, 13.6** |
+| Limit: the download at a joiner's best second | 5.4, 4.7, 5.1 | 5.7, 5.6, 5.6 | 6.2, 6.2, 6.6 |
+| Plain copy | 7.0, 5.1, 5.6 | | |
+| State stored: half / 90% / all | 7.2, 6.1, 6.6 | 8.8 / 10.2 / 10.5; 9.2 / 11.0 / 13.8; 8.5 / 9.2 / 10.4 | 9.6 / 13.3 / 16.3; 10.5 / 11.7 / 20.2; 10.0 / 10.4 / 12.4 |
+| Ready: half / 90% | | 9.2 / 10.9; 9.6 / 11.7; 8.9 / 9.6 | 11.0 / 15.0; 10.9 / 12.1; 10.5 / 10.7 |
+| Backlog drained, s | | | 18.3, 22.4, 15.2 |
+| The joiner's CPU-seconds | 12.5, 10.1, 11.0 | | |
+| Settlement p99, ms | 156, 148, 159 | 422, 384, **2,598** | |
+| Joiners while downloading, %: computing | 42, 37, 37 | 40, 40, 42 | 38, 40, 39 |
+| Network and other processes | 36, 36, 38 | 34, 33, 37 | 35, 34, 36 |
+| Disk; other guests | 2 to 3; 1 to 3 | 2; 8 to 11 | 2; 9 to 11 |
+| Waiting | 18, 23, 20 | 14, 14, 12 | 14, 13, 13 |
+| Received; sent, MB/s | 386, 452, 430 | 298, 281, 305; 79 to 86 | 256, 238, 252; 127 to 145 |
+
+A restart took 1.4, 1.2 and 1.4 s. No standby of a single joiner ended early. Of the twelve last joiners of 13 and 30, nine were slower machines, and three had more work.
+
+**The run with a p99 of 2.6 s is not valid.** From the first second, its batches waited for one member of the bare quorum, which also led and used 2.2 cores where the mean used 1.4.
+Pacing held what it sent to 30 MB/s, a third of the mean. So serving was a small part of its load, but I cannot exclude that the additional requests contributed. The p99 of the other two runs is above the earlier sets' 272 to 398 ms on average.
+
 ## What stands in the way
 
 - **The sum of the CPU time.** The network outside the process takes 10 to 13 core-seconds of each joiner, and the node 11 to 21, by the host. With 4 cores and an eighth of their time idle, 8 s and 12 CPU-seconds need a fast host.
   Of the node's share, TLS and sockets are 16%, hashing 11%, extents 11%, outcomes 10%, the tail 9%, votes above the pivot 5% and rows 6%.
 - **The plain copy omits the 265 MB of batches**, so a rejoin at its rate is a tenth slower, before the tail's replay.
 - **0.2 to 1 s follow the last byte.** Only a replay before the records have arrived would hide that. It must then undo the chains that turn out to be refused.
-- **The last joiners of 13 and 30 are slower hosts**, which receive 180 to 230 MB/s even without uploads. With 30, the others all become ready together at 10.3 to 10.7 s.
+- **The last joiners of 13 and 30 are slower hosts**, which receive 180 to 230 MB/s even without uploads. With 30, the others all become ready together at 10.3 to 11 s, because [no partition votes](../docs/known-issues.md#halts-and-stalls) until enough validators have restored all of theirs.
 - **A source costs more than 1.5 CPU-seconds per GB.** Joiners that served took 1.5 on the first set and 2.0 on the second, of which packing is 0.25. TLS is 0.6, the store's lookup of each page 0.25, and reads with checksums 0.4.
