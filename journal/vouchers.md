@@ -19,7 +19,8 @@ and the leader was the first limit. Safety never needed that check: it only keep
 A voucher names the key that it used, in full. With a prefix, an owner could find two keys that share it, change owners, and have a correct node blamed.
 Only transfers are trusted, because other operations name keys that admission must validate. In a committee of four the lock needs the leader's vote too often, so nothing is trusted below seven members.
 
-**The price.** A Byzantine member can now fail one round of a correct leader, which ends that term. The suspension bounds that to once in ten minutes for each partition, where withheld votes can already do it every 3 s.
+**The price.** A Byzantine member can now fail one round of a correct leader, which ends that term. The suspension bounds that to once in ten minutes for each partition, or after a restart, where withheld votes can already do it every 3 s.
+Both spare the first three batches of a term.
 It can also keep the suspension on with false reports, which restores the former cost. A forged operation that is sent ahead but never built causes the suspension too.
 
 ## Result
@@ -51,6 +52,8 @@ about 20 us per payment in the transport, the scheduler and `sysmon`. Its mempoo
 
 - **Counting the leader's vote.** With the gate on that vote removed, the simulator certifies a forged transfer: two Byzantine members and the leader are the three votes of one half. `make mutations` keeps that bug.
 - **Each voter audits a failed proposal.** That was the first way to spread the suspension. In 1 of 30 seeds the next leader had not audited it, and lost a second round. A report to every member is simpler, and 30 of 30 seeds then lost one.
+- **Trust from the start of a term.** A review showed that a false voucher could then leave a correct leader's term without a batch, on which the bounds on delay rest. The figures above are from before that fix.
+- **Ignoring reports during a suspension.** The same review staggered the members' suspensions with false reports, and failed two rounds in 12 s. Every report now renews it.
 - **Checking vouched operations when the term ends**, so as to forward them. Their entry nodes forward them anyway, so the leader drops them.
 
 | Fewer forwarded messages | Verdict |

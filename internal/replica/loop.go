@@ -50,7 +50,7 @@ func (r *Replica) runTask(task func()) {
 	if r.failure == nil {
 		r.followLeader()
 		if r.isParticipating() {
-			r.vouchers.updateTrust(r.machine.GetRound(), &r.follower.applied.Header)
+			r.vouchers.updateTrust(r.machine.CanRiskRound(), &r.follower.applied.Header)
 		}
 		r.proposeIfDue()
 		r.draftSender.sendAhead()

@@ -14,6 +14,8 @@ const (
 	// vouchingSuspension follows any member's report of an invalid owner signature in a proposal.
 	// It bounds the rate at which false vouchers can fail a round.
 	vouchingSuspension = 10 * time.Minute
+	// minReportInterval bounds the reports that a faulty leader can cause.
+	minReportInterval = time.Second
 	// A leader waits for a lock without its own vote for ownVoteBatches, and at most the round timeout divided by ownVoteTimeoutDivisor.
 	ownVoteBatches, ownVoteTimeoutDivisor = 2, 3
 )
@@ -25,8 +27,8 @@ type voucherMonitor struct {
 	config     *Config
 	pool       *mempool.Pool
 	signatures *signatureStage
-	// forgeryTime is the start of the latest suspension.
-	forgeryTime time.Time
+	// forgeryTime is that of the latest report by any member, and reportTime that of the node's own.
+	forgeryTime, reportTime time.Time
 	// lateLockTime is when a lock was last late without this leader's vote.
 	lateLockTime time.Time
 }
@@ -38,9 +40,9 @@ type vouchedProposal struct {
 	share signatureJob
 }
 
-// updateTrust must precede each check and each proposal. The node is in round, and has applied parent.
-func (m *voucherMonitor) updateTrust(round protocol.Round, parent *protocol.Header) {
-	mustCheck := round > 0 || m.isSuspended()
+// updateTrust must precede each check and each proposal. canRiskRound is the machine's, and the node has applied parent.
+func (m *voucherMonitor) updateTrust(canRiskRound bool, parent *protocol.Header) {
+	mustCheck := !canRiskRound || m.isSuspended()
 	if mustCheck {
 		m.pool.DropVouched()
 	}
@@ -59,22 +61,26 @@ func (m *voucherMonitor) isSuspended() bool {
 
 // reportForgery suspends vouching on every member, of which many have not checked the signature that this node has found invalid.
 func (m *voucherMonitor) reportForgery() {
-	epoch := m.config.Verifier.LatestEpoch()
-	if m.isSuspended() || !epoch.HasVersion(protocol.Version4) {
+	epoch, now := m.config.Verifier.LatestEpoch(), m.config.Loop.Now()
+	if now.Sub(m.reportTime).Abs() < minReportInterval || !epoch.HasVersion(protocol.Version4) {
 		return
 	}
-	m.forgeryTime = m.config.Loop.Now()
+	m.forgeryTime, m.reportTime = now, now
 	for _, member := range epoch.Members {
 		m.config.Sender.Send(member.Key, m.config.Partition, peer.LaneReplica, encodeMessage(kindForgeryNotice, &forgeryNotice{}))
 	}
 }
 
 // handleNotice needs no evidence: a faulty member could also propose a forged signature itself, and a suspension costs only CPU time.
+// Every notice renews the suspension, so that those of the correct members end together.
 func (m *voucherMonitor) handleNotice(from protocol.PublicKey) {
-	if _, isMember := m.config.Verifier.LatestEpoch().FindMember(from); isMember && !m.isSuspended() {
-		m.forgeryTime = m.config.Loop.Now()
+	if _, isMember := m.config.Verifier.LatestEpoch().FindMember(from); !isMember {
+		return
+	}
+	if !m.isSuspended() {
 		m.config.Logger.Warn("a member reports a forged proposal, so this node checks every signature when it leads", "member", from, "duration", vouchingSuspension)
 	}
+	m.forgeryTime = m.config.Loop.Now()
 }
 
 // watchProposal follows the proposal of header. A lock usually arrives without the leader's vote, so it checks its share only if that lock is late.

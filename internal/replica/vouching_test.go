@@ -130,6 +130,49 @@ func TestVersion4FalseVouchersFailOneRoundInAll(t *testing.T) {
 	}
 }
 
+func TestVersion4FalseVoucherCannotFailTheFirstBatchOfATerm(t *testing.T) {
+	leader, attacker, _ := launchVouchingCluster(t)
+	c := leader.cluster
+	leader.machine.ResignLeadership()
+	leader.startOperations(c.newTransfer(0, 1, 0))
+	var next *testNode
+	c.waitUntil("successor", func() bool {
+		for _, n := range c.nodes {
+			if n != leader && n.leader.next == n.self {
+				next = n
+			}
+		}
+		return next != nil
+	})
+	height := leader.ledger.NextHeight() + 1
+	next.receiveFalseVoucher(attacker, 0)
+	c.waitUntil("first batch", func() bool { return leader.ledger.NextHeight() > height })
+	require.Zero(t, leader.follower.applied.Round)
+}
+
+func TestVersion4StaggeredSuspensionsAllowOneFailedRound(t *testing.T) {
+	leader, attacker, _ := launchVouchingCluster(t)
+	c := leader.cluster
+	// The attacker has sent its notice to all others almost ten minutes ago.
+	for _, n := range c.nodes {
+		if n != leader {
+			n.HandleMessage(attacker.self, peer.LaneReplica, encodeMessage(kindForgeryNotice, &forgeryNotice{}))
+			c.RunFor(time.Millisecond)
+			n.vouchers.forgeryTime = n.vouchers.forgeryTime.Add(-vouchingSuspension + 5*time.Second)
+		}
+	}
+	failedRoundCount := 0
+	for range 2 {
+		current, _ := c.findLeaderAndVoter()
+		current.receiveFalseVoucher(attacker, 0)
+		c.RunFor(6 * time.Second)
+		if after, _ := c.findLeaderAndVoter(); after != current {
+			failedRoundCount++
+		}
+	}
+	require.Equal(t, 1, failedRoundCount)
+}
+
 func TestVersion4ClientWithInvalidSignaturesFailsNoRound(t *testing.T) {
 	leader, entryNode, _ := launchVouchingCluster(t)
 	forged := leader.cluster.newTransfer(0, 1, 0)

@@ -46,15 +46,17 @@ func (m *Machine) GetSignatureShare(header *protocol.Header) func(operationDiges
 	return m.computeSignatureShare(header).containsOperation
 }
 
-// GetRound returns the node's round at the current height.
-func (m *Machine) GetRound() protocol.Round { return m.position.Round }
+// CanRiskRound reports that the node leads round 0, and that its term has certified the batches which faulty members must not be able to prevent.
+func (m *Machine) CanRiskRound() bool {
+	return m.position.Round == 0 && m.isLeader() && m.leadership.ownBatchCount >= unsplitBatchCount
+}
 
 // canSplitChecks reports whether a proposal with SplitsChecks can expect a lock.
 // After a round change, the view of the voting members needs time to settle. So does
 // a member that has just resumed voting: a joiner may have voted only on one slow batch.
 func (m *Machine) canSplitChecks() bool {
 	isReliable := func(member protocol.MemberIndex) bool { return m.activity.hasBeenVoting(member, splitBackoffWindows) }
-	return m.position.Round == 0 && m.leadership.ownBatchCount >= unsplitBatchCount && m.tip.Round == 0 && !m.reports.anyUnavailable &&
+	return m.CanRiskRound() && m.tip.Round == 0 && !m.reports.anyUnavailable &&
 		m.now.Sub(m.splitBackoffStart) >= splitBackoffWindows*m.config.Timing.ActivityWindow &&
 		m.countInSmallerHalf(isReliable) > m.committee.record.FaultLimit()+m.config.Proposals.SplitSpareVoters
 }
