@@ -77,6 +77,10 @@ I chose the goroutine, because it can be stopped. A slow monitor takes a process
 So `node/sysmon` holds the processor only after a second in which at most 5% of the goroutines waited 1 ms to run, and not in an idle process.
 **A saturated node therefore gains nothing**, like the one at 70,000/s in the earlier entry. I have no measurement of it on separate machines.
 
+A review found that this rule cannot see the stall in which every processor is in a system call, because nothing then becomes runnable. With two processors, both blocked,
+a timer of 1 ms took 5 to 6 ms instead of 1.3 (medians, measured there). So the node also needs four processors beyond one for each partition's log, which excludes one-core machines.
+The review also measured a cost: stopping the world takes 0.17 ms instead of 0.1.
+
 A larger timer slack for that thread alone needs a privilege, and the threads that it starts would inherit it. On all threads it would lengthen the sleep with which an idle processor waits before it takes work.
 The profile had promised 2.4 us: samples at the end of a sleep overstate a thread's time.
 
@@ -103,6 +107,7 @@ The profile had promised 2.4 us: samples at the end of a sleep overstate a threa
 | dea1c549 | 51.7, 51.3, 50.7 | 30.0, 29.1, 29.0 | 41.9, 43.2, 42.8% | 4,484 and 4,405 |
 
 The second recordings had a p99 of 218 and 402 ms. Version 4's 2% fewer batches flatter it by half a percentage point (estimated).
+The margin is about as large as the slow monitor's gain, 2 points, which a saturated or one-core node does not get.
 
 **What stands in the way of the limit.** Outside the curve library and the kernel's context switch, no function but the prefetch takes over 0.6 us. A partition runs once in 40 ms, so its code and data come from memory.
 Build, commit and saves take 6.8 us with their kernel time, within their goal of 7; with the draft's decoding they take 7.9.

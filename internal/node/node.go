@@ -292,7 +292,7 @@ func (n *node) addStopper(stopService func()) {
 
 func (n *node) runMaintenance(ctx context.Context) error {
 	var heap heapGrowth
-	throttle := sysmon.Throttle{ProcessorCount: n.tuning.Runtime.Threads}
+	throttle := sysmon.Throttle{ProcessorCount: n.tuning.Runtime.Threads, WriterCount: len(n.partitionIDs)}
 	defer throttle.Release()
 	for async.Sleep(ctx, maintenanceInterval) == nil {
 		if err := n.applyResumeStatements(); err != nil {

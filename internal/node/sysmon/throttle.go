@@ -18,6 +18,10 @@ const (
 	minWaitCount = 20
 )
 
+// minSpareProcessors must remain while every writer is in a system call. Without a processor, a due timer or a
+// readable socket makes no goroutine runnable, so that wait is not counted.
+const minSpareProcessors = 4
+
 // waitCounts counts the sampled waits of runnable goroutines for a processor.
 type waitCounts struct{ total, late uint64 }
 
@@ -38,6 +42,8 @@ func readWaitCounts() (counts waitCounts) {
 type Throttle struct {
 	// ProcessorCount is GOMAXPROCS without the held processor.
 	ProcessorCount int
+	// WriterCount is the number of goroutines that often block in system calls.
+	WriterCount int
 
 	previous       waitCounts
 	quietIntervals int
@@ -51,7 +57,7 @@ func (t *Throttle) Update() { t.recordWaits(readWaitCounts()) }
 func (t *Throttle) recordWaits(counts waitCounts) {
 	total, late := counts.total-t.previous.total, counts.late-t.previous.late
 	t.previous = counts
-	if total < minWaitCount || late*lateWaitDivisor > total {
+	if t.ProcessorCount < t.WriterCount+minSpareProcessors || total < minWaitCount || late*lateWaitDivisor > total {
 		t.Release()
 		return
 	}

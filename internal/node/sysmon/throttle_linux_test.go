@@ -8,8 +8,13 @@ import (
 )
 
 func newThrottle(t *testing.T) *Throttle {
-	throttle := &Throttle{ProcessorCount: runtime.GOMAXPROCS(0)}
-	t.Cleanup(throttle.Release)
+	const writerCount = 2
+	throttle := &Throttle{ProcessorCount: writerCount + minSpareProcessors, WriterCount: writerCount}
+	previousCount := runtime.GOMAXPROCS(throttle.ProcessorCount)
+	t.Cleanup(func() {
+		throttle.Release()
+		runtime.GOMAXPROCS(previousCount)
+	})
 	return throttle
 }
 
@@ -34,6 +39,13 @@ func TestProcessorIsHeldOnlyAfterQuietIntervals(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestProcessorIsNotHeldIfWritersCouldBlockTheSpareOnes(t *testing.T) {
+	throttle := newThrottle(t)
+	throttle.WriterCount++
+	recordIntervals(throttle, 2*minQuietIntervals, waitCounts{total: minWaitCount})
+	require.Equal(t, throttle.ProcessorCount, runtime.GOMAXPROCS(0))
 }
 
 // A holder that does not yield would block these collections for ever.
