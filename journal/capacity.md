@@ -84,3 +84,7 @@ The goal itself doubled under that load, so the node now covers twice the goal, 
   source's log write would save about 4 ms of 124, and needs a change of the cut check. Both are estimates, and neither was built: the windows that failed had other causes.
 - **Crowded hosts.** The second set lost 14% of its time to other guests, and a quarter of its hosts over 25%. There, before the heap was resident, even the later seconds at 80,000/s had a p99 near 500 ms.
 - **A cycle needs 27 leaders of 40.** In the run of 120 s each partition had 29 to 34 terms, so it included the slower hosts.
+- **The run of 120 s did not repeat.** Audited runs at 100,000/s on other sets had worst windows of 1,702 and 595 ms, and in a third a load worker stalled. So 100,000/s is at the limit, and not a safe capacity.
+- **A slow leader keeps its term for four batches**: two are not judged, the third is, and the fourth names the successor. With 13 joiners at 30,000/s, one partition certified one batch a second for 3 s
+  after its failover, and the p99 reached 2.6 s (**measured**, one set of three). Those payments waited for one member, whose host was the busiest and lost only 4% to other guests.
+  Judging a first batch that takes over a round timeout would halve the wait (estimated). It is not built, because it could cause a series of handovers where every leader is that slow.
