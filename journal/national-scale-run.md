@@ -62,3 +62,7 @@ Both limits are one busy core, while the other hosts wait for 44% of their time.
 [An earlier run](version-4-on-small-machines.md) on other machines had 243 / 509 ms in the small layout. Its median batch fell from 85 to 68 ms, but the hosts now lost 12% to other guests, and a worker was 689 ms late in the worst window.
 The dense layout's median batch rose from 94 to 131 ms, and its hosts waited for 29% instead of 51%. So [the shorter interval](leader-cost.md#the-interval-of-a-node-with-one-partition) and the vote tree may cost more than they gain
 where two nodes share a core: each node takes its partition for the only one. [A comparison on the same machines](one-busy-core.md#two-nodes-on-each-core) did not confirm that. Both layouts miss the gate of 1 s.
+
+## The second question
+
+[The leader's and the joiner's cost](one-busy-core.md) have fallen on 40 and 80 machines. What remains of both limits at full size on one core per node, and does a second core make the run valid within 15 s?
