@@ -81,7 +81,7 @@ The timers and exemptions that the rule replaced are gone. Each remaining candid
 | The answer of the previous wire version (25) | The rolling upgrade from 0e0bb7a |
 | Resubmission (79) | Both, after a crash during a submission |
 
-A second pass closed two windows of the cut check and the gap of a rolled-back archive, and merged the survey's four ways of counting members. Recovery then had **7,792** lines by the same
+A second pass closed two windows of the cut check and the gap of a rolled-back archive, and merged the survey's four ways of counting members. Recovery then had **7,811** lines by the same
 count, and 27 more in `ledger/v4/partition/saved_streams`. Forwarding had 1,125. It looked for logic that the node, the simulator and `cairn resume` repeat, and found none: the node calls the command's
 survey, and the simulator `FindCut`. The code that only versions 1 to 3 need must stay while their stores open, and is an estimated 200 lines.
 
