@@ -107,7 +107,7 @@ the best second of one joiner's link had 458 to 530 MB/s, against 340 to 400 on 
 A restart took 1.4, 1.2 and 1.4 s. No standby of a single joiner ended early. Of the twelve last joiners of 13 and 30, nine were slower machines, and three had more work.
 
 **The run with a p99 of 2.6 s is not valid.** From the first second, its batches waited for one member of the bare quorum, which also led and used 2.2 cores where the mean used 1.4.
-Pacing held what it sent to 30 MB/s, a third of the mean. So serving was a small part of its load, but I cannot exclude that the additional requests contributed. The p99 of the other two runs is above the earlier sets' 272 to 398 ms on average.
+Pacing held what it sent to 30 MB/s, a third of the mean. So serving was a small part of its load, but I cannot exclude that the additional requests contributed. [A slow leader hands over late](capacity.md). The p99 of the other two runs is above the earlier sets' 272 to 398 ms on average.
 
 ## What stands in the way
 

@@ -80,3 +80,36 @@ Of the twelve joiners that were last, ten were slower machines, one had more wor
 
 Vouchers, hints, the choice of leaders by load and the earlier pivot were each measured alone. Do they together meet the goals of the rejoin and of capacity in three audited runs,
 and do the hard cases and the three failures pass on that code? The layout is that of the third question, with two load workers for each set.
+
+## The fourth answer
+
+Measured at f0ff56b6 on three sets of 40 VMs, each with a client and two load workers. Each set ran the rejoins, then those of 0e0bb7a, and then the rest on a network with the past of a year. Every run passed its audit, and no payment failed.
+[Performance](../docs/performance.md#forty-machines) has all results, and [the entry on the link](filling-the-link.md#the-audited-runs) the phases of the rejoins and their last joiners. Later commits, among them a change to a leader's first three batches, are not measured.
+
+| The three sets, in order | 30,000/s, with one joiner | 70,000/s | 100,000/s, first two sets |
+|---|---|---|---|
+| **Settlement p50, ms** | **78, 83, 85** | **125, 124, 270** | **193, 166** |
+| Its p99 | 169, 154, 164 | 251, 278, 4,019 | 771, 410 |
+| The worst window's p99 | 226, 163, 194 | 320, 554, 4,787 | 1,702, 595 |
+| Median batch, ms | 22, 22, 22 | 32, 32, 29 | 47, 42 |
+| Its limit: two round trips and three log writes | 10, 10, 10 | 11, 11, 10 | 12, 12 |
+| Slowest 1% of batches | 57, 44, 52 | 85, 96, 99 | 188, 134 |
+| Nodes, %: computing | 40, 41, 41 | 50, 50, 50 | 57, 57 |
+| Network and other processes | 12, 12, 13 | 12, 11, 12 | 11, 11 |
+| Disk | 3 | 2 | 1 |
+| Other guests | 3, 4, 4 | 5, 6, 6 | 7, 6 |
+| Waiting | 42, 39, 39 | 31, 30, 30 | 24, 25 |
+| The busiest host lost to other guests, % | | 32, 33, 12 | 51, 24 |
+| The load workers' latest submission, ms | 29, 36, 48 | 34, 27, 4,680 | 183, 106 |
+
+**What stands in the way**
+
+- **100,000/s was not valid in any set**, although it costs 23 us per payment and every payment of the first two was credited. Their mean host waited for a quarter of its time, and the busiest for 6 and 8%.
+  In the first set, half of the slowest payments' wait for a batch was for one member. These runs had a limit of 1 s, so that none would stop early, and are judged here by 500 ms. So is 70,000/s, which held in one set.
+- **The third set's load workers stalled**, for up to 14.5 s at 100,000/s, which stopped that run. Its batches were as short as the others', and it missed every target that the workers drove. That does not show that its validators would have met them.
+- **A burst missed its target in the second set too**, with punctual workers. I have not examined why.
+- **One joiner meets 8 s, and is 6 to 28% slower than the plain copy.** These sets' links were faster than those of the third answer: 0e0bb7a also took 1.6 to 2.1 s less.
+- **The year's rejoin was within 10% in two sets.** In the second it took 51% longer, and its plain copy 49%, with the same bytes. So that host had slowed down in between (inferred).
+- **90% of 13 and of 30 joiners were ready in time in one set each.** The last ones were mostly slower hosts.
+
+At d2f1eeec, the stalled outbox, the full disk and a power loss of all 40 machines passed once each, with their audits. After the power loss, every node was ready 4.6 s after the last start.
