@@ -36,8 +36,20 @@ CPU times are from profiles of one validator on 4 cores of a busy machine, one r
 | A drain's checkpoints move no channels and drop no outcomes | With six hours of channels, the moves took 0.2 CPU-seconds and Pebble's compactions 2.2, against 0 and 0.1 (measured). It needs a header flag, because a replay from before a trust root has no epoch record. |
 | A sweep reads no chain for an operation that the drain holds | At most 0.5 CPU-seconds on a leader's event loop (estimated). It still reads them during the conversion. |
 
-No step of the pause reads or writes a cold channel any more, except for the messages in flight when it starts. A week of channels was not measured, since version 3 generates at most a day.
+No step of the pause reads or writes a cold channel any more, except for the messages in flight when it starts.
 With six hours, two single runs at a load average of 30 and 50 gave 7.6 s before and 7.9 s after, and 25 and 22 CPU-seconds. Page faults dominated the second, so they show no gain in wall time.
+
+## A week of channels
+
+Version 3 generates at most a day, so `test/measurements/aged-upgrade.sh` gives that day seven times the mean rate. It ran at full size, with 4 validators of 6 cores each on one idle machine of 32 cores and 128 GB, whose page cache held the stores.
+
+| Measured at 627c6790, one run | Seconds |
+|---|---|
+| From the draining epoch to the next | 3.2 |
+| From then to the first and the last converted partition | 1.4, 2.4 |
+| p99 and longest settlement of the whole run | 6.9, **10.5** |
+
+All 2,250,000 payments were credited. The longest settlement is an upper bound of the pause: version 3 also took up to 8.8 s for payments of the run's first two seconds, with its cold caches.
 
 ## Not kept, or not built
 
