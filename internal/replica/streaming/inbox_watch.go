@@ -142,8 +142,10 @@ func (w *inboxWatch) updateRecipients() {
 		return cmp.Compare(w.recipients[a].oldestBound, w.recipients[b].oldestBound)
 	})
 	var reads []oldestRead
+	// With a full stream, no read corrects a bound, so a rank can be too low.
+	areRanksUnknown := len(w.fullStreams) > 0 && len(chains) > maxOldestRecipients
 	for rank, chain := range chains {
-		if watched := w.recipients[chain]; rank >= maxOldestRecipients {
+		if watched := w.recipients[chain]; rank >= maxOldestRecipients || areRanksUnknown {
 			watched.oldest, watched.oldestWait = nil, min(watched.oldestWait, w.getOverdueWait())
 		} else if watched.oldest == nil && watched.oldestWait >= w.RetryInterval && !w.isReading {
 			reads = append(reads, oldestRead{chain: chain, watched: watched, isHeld: w.NewHoldFilter(chain)})
