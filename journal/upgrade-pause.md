@@ -43,13 +43,15 @@ With six hours, two single runs at a load average of 30 and 50 gave 7.6 s before
 
 Version 3 generates at most a day, so `test/measurements/aged-upgrade.sh` gives that day seven times the mean rate. It ran at full size, with 4 validators of 6 cores each on one idle machine of 32 cores and 128 GB, whose page cache held the stores.
 
-| Measured at 627c6790, one run | Seconds |
-|---|---|
-| From the draining epoch to the next | 3.2 |
-| From then to the first and the last converted partition | 1.4, 2.4 |
-| p99 and longest settlement of the whole run | 6.9, **10.5** |
+| Seconds, measured | 627c6790 | 6991504b |
+|---|---|---|
+| From the draining epoch to the next | 3.2 | 3.3 |
+| From then to the first and the last converted partition | 1.4, 2.4 | 0.9, 1.9 |
+| **Pause** | at most 10.5 | **6.1** |
+| Longest settlement of the whole run | 10.5 | 24.3 |
 
-All 2,250,000 payments were credited. The longest settlement is an upper bound of the pause: version 3 also took up to 8.8 s for payments of the run's first two seconds, with its cold caches.
+Each validator had 3.7 GB, and each run credited all 2,250,000 payments. The longest settlement of the second run was in its fourth second, half a minute before the submission: version 3 cannot take 30,000 payments/s
+at once with cold caches and that many channels. The script had reported that as the pause, so it now leaves out the warm-up. The first run kept no figures for its later seconds.
 
 ## Not kept, or not built
 

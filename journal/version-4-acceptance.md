@@ -5,7 +5,7 @@ All figures are measured, on a machine of 32 cores at a load average of 30 to 60
 ## Simulator
 
 Version 4 is now its default. Seeds 42,000,000 to 42,002,999 pass at 74463205, and 43,000,000 to 43,002,999 at 627a6c01.
-The second range certified 362,948 batches, with 635 mass wipes and 1,385 committee changes.
+The second range certified 362,948 batches, with 635 mass wipes and 1,385 committee changes. Seeds 44,000,000 to 44,002,999 pass at 82768cbe.
 
 ## Scripts
 
@@ -16,10 +16,12 @@ The second range certified 362,948 batches, with 635 mass wipes and 1,385 commit
 | Pass on version 4, as they are or ported | 160 |
 | Pass after a fix of the product, below | 3 |
 | Test a mechanism that only version 3 has, and pass there: a channel's sequence gap (W33), a wrong manifest page (M11), and a queued save for each of 16,384 chains (L3, H5) | 4 |
-| No longer apply | 4 |
+| Did not apply, and were ported later | 4 |
 
 W6 and W7 need a node that forwards a submission to another validator, which none does. W28 needs a client of 444d282 beside this release, which is unsupported.
 H18 needs a restart that gives up the disk reserve.
+
+With those ported too, **all 171 pass**, in one run each: the 44 of lost data at c1389591, and the others at fc9a7de1, 14 at a time on an idle machine. An earlier run, at 627c6790, showed H16, which led to [a fix](bugs/full-disk-restart-fails-under-load.md).
 
 | Port | Change | Why it is as strict |
 |---|---|---|
@@ -32,7 +34,10 @@ H18 needs a restart that gives up the disk reserve.
 | H2 | A payment of the set-up may wait for the congested merchant. | The check of the healthy chains is the same. |
 | H32 | `archive init-store` precedes the added store. | Only the set-up differs. |
 | M18 | The set-up waits 20 s before it polls for the pruned batch. | The final check is the same. A node that is polled keeps answering from memory after it has pruned that batch. |
-| L18 | The partition that has the statement need not confirm a payment before the others resume. | **It is weaker in that step**, because the cut check now forbids it. The final payment is required as before. |
+| L18 | The cut check forbids the payment that the resumed partition had confirmed alone. It is now submitted at that point, and must stay unconfirmed. | After the second statement it must be credited once, and the audit must pass. Only the recovery ID may end the wait. |
+| W6, W7 | They do not wait for a forwarded submission. | The answer is checked in each of 12 rounds, where only the forwarded one was. |
+| W28 | The earlier release is 0e0bb7a. | Only its clients and nodes may run beside this one. |
+| H18 | A restart on the full disk may wait for the archive. | The final restarts must open the logs, as before. |
 
 ## Fixes
 
@@ -55,8 +60,15 @@ The node of M26 still collects garbage almost continuously, because its 74 MB of
 | A build that drops one message of each rebuilt record, on every validator in turn | Each reports the gap and fetches the message, and the payment arrives. This is now a process test. |
 | Data of the three releases, with undelivered payments and a history store (`test/upgrade`) | Passes |
 
-Of the known issues of delivery and storage, only one can lose a message: a quorum with both a refused chain and a gap from a bug. It stays open, because a node knows only the hash
-of a refused chain's record, and so cannot tell which messages that explains. The others end with a leader's term, a backlog or a repair.
+At 82768cbe, `isolation.sh` gave other payers these figures at 5,000 payments/s, in runs of 30 s on 10 idle cores. Every payment was credited.
+
+| Beside | p99, ms | Worst second's p99 | Peak memory, MiB |
+|---|---|---|---|
+| Nothing | 28 | 39 | 224 |
+| A stopped recipient; a stopped subscriber | 45; 43 | 84; 61 | 237 |
+| Payrolls of 10,000 legs (two runs) | 32, 38 | 75, 119 | 334 |
+| A relay with 64 subscribers (two runs) | 30, 33 | 36, 65 | 249 |
+| A payroll through that relay (two runs) | 138, 322 | 208, 502 | 418 |
 
 ## Deliberate bugs
 
