@@ -13,6 +13,7 @@ All figures are measured, in one run of each half, on separate pairs of cores.
 | Test | Cause | Change |
 |---|---|---|
 | `TestLogOfAStoppedChainFillsTheDiskAndARestartPrunesIt` | It waited 2 minutes for the load to write 8 MiB of log. The load's rate follows the cores, and at 200 payments/s 2.9 MiB were still free. The product was right. | The test sends large transfers until the disk is full, and fails after four times the free bytes. Its assertions are unchanged. It takes 18 s on two cores. |
+| `TestHistorySpansTheConversion`, in a second run at fc9a7de1 | It requested a receipt 0.2 s after the conversion. `committee submit` waits only for validators, which had pruned that batch. The archives had converted 50 ms later, and correctly answered with a retryable `NOT_READY`. | The test first waits until the archives serve version 4. Its assertions are unchanged. |
 
 ## The timeout
 

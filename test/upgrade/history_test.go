@@ -80,6 +80,19 @@ func (n *historyNetwork) requireSameAnswers() {
 	}
 }
 
+// waitUntilArchivesServeVersion4 is needed before a lookup in pruned history, because "committee submit" waits only for validators.
+func (n *historyNetwork) waitUntilArchivesServeVersion4() {
+	require.EventuallyWithT(n.t, func(c *assert.CollectT) {
+		for _, archive := range n.ListArchiveNodes(0, 1) {
+			for _, id := range []client.ChainID{payerChain, payeeChain, relayChain} {
+				response, err := n.client.ConnectNode(client.Node{Key: archive.Key, Address: archive.Addresses.API}).GetChain(n.NewContext(), &cairnv1.GetChainRequest{Chain: uint64(id)})
+				require.NoError(c, err)
+				require.Equal(c, cairnv1.ChainStatus_CHAIN_STATUS_ACTIVE, response.Chain.Status, "only version 4 has a status")
+			}
+		}
+	}, harness.Timeout, pollInterval)
+}
+
 // watchChain returns the heights of the blocks after token, and the token after them.
 func (n *historyNetwork) watchChain(id client.ChainID, token string) (heights []uint64, nextToken string) {
 	require.NoError(n.t, n.client.WatchChain(n.NewContext(), id, client.StreamOptions{ResumeToken: token}, func(update client.ChainUpdate) error {
@@ -160,6 +173,7 @@ func TestHistorySpansTheConversion(t *testing.T) {
 	n.requireStartFromOwnData(n.Network.Network, exported)
 
 	n.convertToVersion4()
+	n.waitUntilArchivesServeVersion4()
 	n.requireSameAnswers()
 	for id, token := range tokens {
 		_, err := n.client.GetChain(n.NewContext(), id, client.ReadOptions{})
