@@ -75,6 +75,10 @@ to 125,000 recipients, so that over 99.9% of the pairs are new (estimated). No p
 | 2,016,000 | 24,367,229 bytes |
 | 20,160,000 | 24,912,063 bytes, which is 2.2% more. The target is at most 10%. |
 
+Two later runs were compressed into five minutes, with a retention of 20 s, a checkpoint interval of 10 s and 100,000 or 125,000 payments/s. **They exceed 10%**: 22.1 and 24.5 MB at d2f1eeec (10.7% more),
+and 21.8, 23.0 and 24.4 MB after 2, 4 and 20 million at d5ed5102 (11.9%). The growth slows, and ends below the sizes above, so the difference is in the first point, which followed only 16 or 20 s of load.
+My guess is that fewer chains then have a message in their last checkpoint. That was not checked, and the default settings were not run again.
+
 ## Code for running nodes of old releases
 
 Deleted: following a clock step of members on f5c4ce1, and inferring the protocol version of a node that reports none. What stays serves stored data or a stopped network:
