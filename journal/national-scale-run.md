@@ -7,7 +7,7 @@ That run had no payments between partitions, which are eleven twelfths of the re
 
 ## The answer
 
-**It rejoins in 27 s, and the run is not valid:** the worst window's p99 was 4.4 s. The goals are 15 s and 500 ms. No payment failed, all 100 million balances were right, and the audit passed.
+[A second run](#the-second-answer) supersedes this one. **It rejoins in 27 s, and the run is not valid:** the worst window's p99 was 4.4 s. The goals are 15 s and 500 ms. No payment failed, all 100 million balances were right, and the audit passed.
 
 **Measured** at 63da1dfa, one run of each, on 480 shared VMs of one core, with six load workers of four cores and a coordinator of eight. It took 24 minutes, or 205 core-hours. Only the first run was audited.
 Three figures are the seconds at which half, 90% and all of the joiner's nodes had finished, in the slowest wipe.
@@ -66,3 +66,35 @@ where two nodes share a core: each node takes its partition for the only one. [A
 ## The second question
 
 [The leader's and the joiner's cost](one-busy-core.md) have fallen on 40 and 80 machines. What remains of both limits at full size on one core per node, and does a second core make the run valid within 15 s?
+
+## The second answer
+
+**On machines of two cores it rejoins in 11.2 s, and the run is valid.** That is twice the cores of the first run.
+**Measured** once at d2f1eeec, after [the work on both limits](one-busy-core.md), on 480 shared VMs with ten load workers. The wipe came after 32 s of load.
+
+| | National, two cores |
+|---|---|
+| **Took** | **11.2** |
+| Limit: a node's download at its link's best second | 2.5 (696 MB) |
+| Slowest plain copy | 5.2 |
+| Peers answered | 0.3 / 0.9 / 1.0 |
+| State stored | 6.4 / 7.2 / 8.8 |
+| Ready | 7.8 / 8.8 / 11.2 |
+| Joiners while downloading: the node; network and other processes; other guests; disk; waiting, % | 58; 24; 11; 1; 7 |
+| Joiners while catching up, likewise | 58; 4; 0; 1; 37 |
+| Other hosts, likewise | 24; 8; 6; 1; 61 |
+| Why the last was last | A slower CPU, by 2.1 s |
+| A joiner's CPU time; peak memory | 11.0 s; 3.1 GB |
+| Median batch; slowest 1%; limit, ms | 26; 61; 10 |
+| Its build: the median; the slowest 1%, ms | 4; 10 |
+| Settlement p50 / p99; worst window's p99, ms | 98 / 194; 274 |
+| The workers' longest delay, ms | 51 |
+
+The first limit on two cores is still the joiner's CPU time: both cores are busy during the download, and the replay then uses little more than one.
+
+These conditions favor the result:
+
+- **The nodes were warm.** 8 s of unmeasured load preceded the measurement. The first run had none, and its worst window was at its start.
+- **Nearly all rows were those of genesis,** at 51 bytes. If every account had paid, a node would download [1.1 to 1.5 GB](one-busy-core.md#the-joiners-changes) instead of 0.7 (calculated).
+- **The audit starts from the final state,** as it did in the first run. It checks the supply and every chain on one node per partition, and ranges on the others, but replays none of the load's batches.
+  The benchmark itself compared all 100 million balances with the reported payments.
