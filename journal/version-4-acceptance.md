@@ -6,6 +6,7 @@ All figures are measured, on a machine of 32 cores at a load average of 30 to 60
 
 Version 4 is now its default. Seeds 42,000,000 to 42,002,999 pass at 74463205, and 43,000,000 to 43,002,999 at 627a6c01.
 The second range certified 362,948 batches, with 635 mass wipes and 1,385 committee changes. Seeds 44,000,000 to 44,002,999 pass at 82768cbe.
+Seeds 45,000,000 to 45,002,999 pass at 8f0f9e07, in 77 s on an idle machine.
 
 ## Scripts
 
@@ -56,7 +57,7 @@ The node of M26 still collects garbage almost continuously, because its 74 MB of
 | Check | Result |
 |---|---|
 | `cairn demo`, and F1, F2 and F3 on both engines | Pass |
-| 300 merchants with 4,000 undelivered payments each | Every validator rebuilt 1,200,000 messages, which then arrived in 1.6 s. |
+| 300 merchants with 4,000 undelivered payments each | Every validator rebuilt 1,200,000 messages, which then arrived in 1.6 s. At 8f0f9e07, in one run on an idle machine, four validators restored in 2.7 s, the messages arrived in 1.8 s, and the audit passed. CI does not run this case: use `go test ./test/scenarios -run ManyMerchants -merchants 300`. |
 | A build that drops one message of each rebuilt record, on every validator in turn | Each reports the gap and fetches the message, and the payment arrives. This is now a process test. |
 | Data of the three releases, with undelivered payments and a history store (`test/upgrade`) | Passes |
 

@@ -105,8 +105,10 @@ The profile had promised 2.4 us: samples at the end of a sleep overstate a threa
 |---|---|---|---|---|
 | 5e251e7f, with the excluded chains | 46.4, 50.6, 49.8 | 27.4, 30.0, 29.3 | 41.0, 40.8, 41.1% | 4,500 and 4,500 |
 | dea1c549 | 51.7, 51.3, 50.7 | 30.0, 29.1, 29.0 | 41.9, 43.2, 42.8% | 4,484 and 4,405 |
+| 8f0f9e07 | 50.4, 50.3, 52.5 | 29.3, 29.4, 30.7 | 41.8, 41.6, 41.5% | 4,466 and 4,473 |
 
 The second recordings had a p99 of 218 and 402 ms. Version 4's 2% fewer batches flatter it by half a percentage point (estimated).
+The third row ran that script unchanged, after the slow monitor was limited to nodes with spare processors. Its recordings had a p99 of 234 and 258 ms, and its replays a peak memory of 2.2 to 2.3 and 1.5 GB.
 The margin is about as large as the slow monitor's gain, 2 points, which a saturated or one-core node does not get.
 
 **What stands in the way of the limit.** Outside the curve library and the kernel's context switch, no function but the prefetch takes over 0.6 us. A partition runs once in 40 ms, so its code and data come from memory.
