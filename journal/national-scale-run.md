@@ -69,32 +69,33 @@ where two nodes share a core: each node takes its partition for the only one. [A
 
 ## The second answer
 
-**On machines of two cores it rejoins in 11.2 s, and the run is valid.** That is twice the cores of the first run.
-**Measured** once at d2f1eeec, after [the work on both limits](one-busy-core.md), on 480 shared VMs with ten load workers. The wipe came after 32 s of load.
+**On machines of two cores it rejoins in 11.2 s, and the run is valid. On one core, as in the first run, it takes 25.0 s and is not valid:** the worst window's p99 fell from 4.4 s to 531 ms.
+**Measured** once each at d2f1eeec, after [the work on both limits](one-busy-core.md), on two sets of 480 shared VMs with ten load workers. Each wipe came after 32 s of load. The run with paused validators was not audited.
 
-| | National, two cores |
-|---|---|
-| **Took** | **11.2** |
-| Limit: a node's download at its link's best second | 2.5 (696 MB) |
-| Slowest plain copy | 5.2 |
-| Peers answered | 0.3 / 0.9 / 1.0 |
-| State stored | 6.4 / 7.2 / 8.8 |
-| Ready | 7.8 / 8.8 / 11.2 |
-| Joiners while downloading: the node; network and other processes; other guests; disk; waiting, % | 58; 24; 11; 1; 7 |
-| Joiners while catching up, likewise | 58; 4; 0; 1; 37 |
-| Other hosts, likewise | 24; 8; 6; 1; 61 |
-| Why the last was last | A slower CPU, by 2.1 s |
-| A joiner's CPU time; peak memory | 11.0 s; 3.1 GB |
-| Median batch; slowest 1%; limit, ms | 26; 61; 10 |
-| Its build: the median; the slowest 1%, ms | 4; 10 |
-| Settlement p50 / p99; worst window's p99, ms | 98 / 194; 274 |
-| The workers' longest delay, ms | 51 |
+| | Two cores | One core | One core, 10 validators paused |
+|---|---|---|---|
+| **Took** | **11.2** | **25.0** | **25.2** |
+| Limit: a node's download at the best rate of a copy or link | 2.5 (696 MB) | 5.8 | 6.3 (748 MB) |
+| Slowest plain copy | 5.2 | 11.1 | not run |
+| Peers answered | 0.3 / 0.9 / 1.0 | 0.8 / 1.2 / 1.3 | 0.8 / 1.3 / 1.4 |
+| State stored | 6.4 / 7.2 / 8.8 | 14.3 / 18.2 / 20.5 | 14.0 / 18.9 / 19.3 |
+| Ready | 7.8 / 8.8 / 11.2 | 17.3 / 21.6 / 25.0 | 16.3 / 23.1 / 25.2 |
+| Joiners while downloading: the node; network and other processes; other guests; disk; waiting, % | 58; 24; 11; 1; 7 | 56; 24; 18; 0; 1 | 57; 25; 17; 0; 1 |
+| Joiners while catching up, likewise | 58; 4; 0; 1; 37 | 85; 8; 6; 0; 0 | 82; 10; 7; 0; 0 |
+| Other hosts, likewise | 24; 8; 6; 1; 61 | 36; 10; 6; 1; 47 | 34; 10; 7; 1; 48 |
+| Why the last was last | A slower CPU, by 2.1 s | The same, by 4.6 s | The same, by 5.4 s |
+| A joiner's CPU time; peak memory | 11.0 s; 3.1 GB | 13.3 s; 3.1 GB | 13.1 s; 3.2 GB |
+| Median batch; slowest 1%; limit, ms | 26; 61; 10 | 59; 131; 20 | 95; 393; 35 |
+| Its build: the median; the slowest 1%, ms | 4; 10 | 10; 34 | 14; 48 |
+| Settlement p50 / p99; worst window's p99, ms | 98 / 194; 274 | 222 / 445; 531 | 272 / 1,139; 1,613 |
+| The workers' longest delay, ms | 51 | 112 | 118 |
 
-The first limit on two cores is still the joiner's CPU time: both cores are busy during the download, and the replay then uses little more than one.
+**The leader is no longer the first limit, but the joiner still is.** On one core it gained only 8%, although it needs 15% less CPU time and 14% fewer bytes: the slowest of 12 machines sets the time, and the plain copy alone takes 11.1 s.
+On two cores both are busy during the download, and the replay then uses little more than one. The largest step of the slowest payments is now delivery and relay, at 213 of 517 ms on one core.
 
 These conditions favor the result:
 
-- **The nodes were warm.** 8 s of unmeasured load preceded the measurement. The first run had none, and its worst window was at its start.
+- **The nodes were warm.** 8 s of unmeasured load, or the previous run, preceded each measurement. The first run had none, and its worst window was at its start.
 - **Nearly all rows were those of genesis,** at 51 bytes. If every account had paid, a node would download [1.1 to 1.5 GB](one-busy-core.md#the-joiners-changes) instead of 0.7 (calculated).
 - **The audit starts from the final state,** as it did in the first run. It checks the supply and every chain on one node per partition, and ranges on the others, but replays none of the load's batches.
   The benchmark itself compared all 100 million balances with the reported payments.
