@@ -99,3 +99,23 @@ These conditions favor the result:
 - **Nearly all rows were those of genesis,** at 51 bytes. If every account had paid, a node would download [1.1 to 1.5 GB](one-busy-core.md#the-joiners-changes) instead of 0.7 (calculated).
 - **The audit starts from the final state,** as it did in the first run. It checks the supply and every chain on one node per partition, and ranges on the others, but replays none of the load's batches.
   The benchmark itself compared all 100 million balances with the reported payments.
+
+### The small layouts, again
+
+**Measured** at d2f1eeec on the same one-core VMs, in one audited run each with two wipes, after 8 s of unmeasured load. The capacity of the small layout was not measured.
+
+| | Small, 30,000/s | Dense, 30,000/s |
+|---|---|---|
+| **Took** | **4.1, 4.7** | **7.4, 7.6** |
+| Limit: a node's download at its link's best second | 1.5 | 1.0 |
+| Peers answered | 0.8 / 1.0 / 1.0 | 2.5 / 3.4 / 3.9 |
+| State stored | 2.9 / 3.8 / 4.0 | 5.8 / 6.6 / 6.7 |
+| Ready | 3.2 / 4.6 / 4.7 | 6.5 / 7.6 / 7.6 |
+| Joiners while downloading: the node; network and other processes; other guests; disk; waiting, % | 38; 32; 23; 1; 6 | 22; 50; 21; 0; 7 |
+| Other hosts, likewise | 26; 10; 6; 2; 57 | 22; 36; 6; 1; 35 |
+| Why the last was last | Other guests, by 1.0 s | Other processes, by 0.7 s |
+| Median batch; slowest 1%; limit, ms | 35; 75; 16 | 69; 198; 23 |
+| Settlement p50 / p99; worst window's p99, ms | 134 / 242; 262 | 224 / 480; 554 |
+
+Both now meet the gate of no window above 1 s, and the small one is valid. It meets the goal of a p99 of 300 ms, and misses that of 3.5 s. The dense one misses 500 ms.
+Its joiners still wait 2.5 to 3.9 s for their peers. I had blamed the tunnel above 256 machines, but the small layout waits only 1 s on the same ones, so that is not the whole cause.

@@ -109,4 +109,4 @@ The tree still shortens the median, and leaves the p99 alone, except in the firs
 These runs lack the traffic of 24 partitions, and the tunnel's behaviour above 256 machines. One of those must be the cause.
 
 A joiner's peers answered after 1.2 and 1.3 s, instead of 2.7 to 5.3 s on 480 machines. One of its nodes logged its start after about 0.5 s, and chose its pivot 0.76 s later.
-Both nodes have their 39 handshakes here too, and lack only the 22 with their own validator's other nodes. So handshakes cannot be most of the difference, which leaves the tunnel (inferred).
+Both nodes have their 39 handshakes here too, and lack only the 22 with their own validator's other nodes. So handshakes cannot be most of the difference, which leaves the tunnel (inferred). [A later run](national-scale-run.md#the-small-layouts-again) puts that in doubt.
