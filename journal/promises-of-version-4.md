@@ -93,12 +93,18 @@ All figures are measured, on one busy machine of 32 cores with the data in memor
 | 1bebd529 to 000e623f | 4110 to 4115, 4120, 4121, 4130 to 4134, 4140 to 4142 | Eight full runs, of which one each with history stores, slow restores and batches of 10 ms; eight with repeated rollbacks of all, resume statements or congestion | Passed |
 | 2e3dfeac | 4150, 4151 | Sharded at a higher rate; seven with the upgrade | Passed |
 | c1389591 | 4201 (three runs), 4202, 4203 | `make record`; 18 mass faults at twice the rate; the upgrade with slow restores | Passed |
+| 8f0f9e07 | 5101 (three runs) | `make record` | Small and sharded passed. Seven with the upgrade **failed**: [a node panicked](#the-panic). Every answer in its record was correct. |
 
 ### The violation
 
 A `StreamBatches` call that arrives during a restore gets verified batches from other validators, and did so for its whole life. The node checked for a stop only at the start.
 So it kept sending a chain's blocks after it had become ready and a failed write had stopped that chain. The blocks were correct. It took a stream that spanned two consecutive faults on one
 validator, once in 36 runs. `stop_after_rejoin` makes it certain, and is in the ordinary test. Commit 915751aa checks each relayed batch.
+
+### The panic
+
+Under `corrupt_read`, a validator ended with Pebble's `unknown key schema ""`. The store's tables are row-based, and their footer has no checksum, so one bit turns their version 4 into the columnar version 5.
+`TestKnownBugDamagedTableVersionEndsTheProcess` gets the same panic from that bit. The altered byte of the run itself was not recorded. It is not fixed: the store would have to check the version when it opens a table.
 
 ### Can it fail?
 
