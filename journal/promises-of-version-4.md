@@ -104,7 +104,8 @@ validator, once in 36 runs. `stop_after_rejoin` makes it certain, and is in the 
 ### The panic
 
 Under `corrupt_read`, a validator ended with Pebble's `unknown key schema ""`. The store's tables are row-based, and their footer has no checksum, so one bit turns their version 4 into the columnar version 5.
-`TestKnownBugDamagedTableVersionEndsTheProcess` gets the same panic from that bit. The altered byte of the run itself was not recorded. It is not fixed: the store would have to check the version when it opens a table.
+Changing that bit reproduced the panic. The altered byte of the run itself (`SEED=5101`) was not recorded. The store and its scrub now report a footer with version 5 as corruption, on the bytes that Pebble reads.
+`TestDamagedTableFooterGivesErrCorruptOrCorrectData` flips each bit of a footer. The record run was not repeated with this fix.
 
 ### Can it fail?
 

@@ -83,7 +83,7 @@ func (f *pebbleFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error
 	if err != nil || !isTable(path) {
 		return file, err
 	}
-	tracked := &trackedFile{File: file, engine: f.engine, path: path}
+	tracked := &trackedFile{File: footerCheckedFile{file}, engine: f.engine, path: path}
 	f.engine.openFiles.Store(tracked, nil)
 	return tracked, nil
 }

@@ -92,7 +92,7 @@ func (e *pebbleEngine) verifyTable(ctx context.Context, path string, size int64,
 	if err != nil {
 		return err
 	}
-	readable, err := sstable.NewSimpleReadable(file)
+	readable, err := sstable.NewSimpleReadable(footerCheckedFile{file})
 	if err == nil && readable.Size() != size {
 		err = fmt.Errorf("the table has %d bytes, expected %d", readable.Size(), size)
 	}
