@@ -105,7 +105,7 @@ validator, once in 36 runs. `stop_after_rejoin` makes it certain, and is in the 
 
 Under `corrupt_read`, a validator ended with Pebble's `unknown key schema ""`. The store's tables are row-based, and their footer has no checksum, so one bit turns their version 4 into the columnar version 5.
 Changing that bit reproduced the panic. The altered byte of the run itself (`SEED=5101`) was not recorded. The store and its scrub now report a footer with version 5 as corruption, on the bytes that Pebble reads.
-`TestDamagedTableFooterGivesErrCorruptOrCorrectData` flips each bit of a footer. The record run was not repeated with this fix.
+`TestDamagedTableFooterGivesErrCorruptOrCorrectData` flips each bit of a footer. With the fix, the same run passed once, which need not have altered that byte again.
 
 ### Can it fail?
 
